@@ -200,6 +200,7 @@
           </systemPropertyVariables>
           <environmentVariables>
             <GRIDFOLD_NO_BUILD>1</GRIDFOLD_NO_BUILD>
+            <GRIDFOLD_NO_PREPARE>1</GRIDFOLD_NO_PREPARE>
           </environmentVariables>
         </configuration>
         <executions>

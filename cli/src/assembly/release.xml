@@ -13,7 +13,7 @@
       <directory>${project.parent.basedir}</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
-        <include>bin/gridfold</include>
+        <include>bin/*</include>
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>journal/**</include>

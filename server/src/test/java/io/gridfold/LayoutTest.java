@@ -123,6 +123,18 @@ class LayoutTest {
         .check(SERVER);
   }
 
+  /** Small nodes run without the Vector API's module. */
+  @Test
+  void onlyTheKernelsVectorFormsUseVectors() {
+    noClasses()
+        .that()
+        .haveNameNotMatching("io\\.gridfold\\.kernel\\.(Vector\\w+Kernels|Species)")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("jdk.incubator..").or(JavaClass.Predicates.simpleName("Species")))
+        .check(SERVER);
+  }
+
   @Test
   void noTwoClassesShareAName() {
     var seen = new HashSet<String>();

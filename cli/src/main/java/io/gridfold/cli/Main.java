@@ -17,6 +17,7 @@ import io.gridfold.cli.kafka.IngestCommand;
 import io.gridfold.cli.local.DemoCommand;
 import io.gridfold.cli.local.LocalCommand;
 import io.gridfold.cli.node.NodeCommand;
+import io.gridfold.cli.node.PrepareCommand;
 import io.gridfold.cli.recover.RecoverCommand;
 import io.gridfold.cli.security.InitCommand;
 import io.gridfold.cli.security.TokenCommand;
@@ -46,6 +47,7 @@ public final class Main {
     commands.put("demo", () -> new DemoCommand());
     commands.put("local", () -> new LocalCommand());
     commands.put("node", () -> new NodeCommand());
+    commands.put("prepare", () -> new PrepareCommand());
     commands.put("init", () -> new InitCommand());
     commands.put("token", () -> new TokenCommand());
     commands.put("bootstrap", () -> new BootstrapCommand());

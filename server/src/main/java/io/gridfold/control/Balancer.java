@@ -48,6 +48,7 @@ final class Balancer {
         map.nodes().stream()
             .filter(NodeInfo::takesWork)
             .map(NodeInfo::id)
+            .filter(node -> !placement.isSpared(node, measure))
             .sorted(Comparator.comparingDouble(node -> -placement.load(node, measure)))
             .toList();
     if (nodes.size() <= Placement.COPIES) {
@@ -98,6 +99,7 @@ final class Balancer {
               ? null
               : plan.candidate(tile, rest, Placement.RESERVES_AFTER_MOVE);
       if (to != null
+          && !placement.isSpared(to, measure)
           && placement.load(node, measure) > ratio() * placement.load(to, measure)
           && placement.load(node, measure) - placement.load(to, measure)
               > MARGIN * Math.max(size(tile, node), size(tile, to))

@@ -150,7 +150,7 @@ final class Membership implements Policy {
         .forEach(id ->
             draft.nodes.add(
                 new NodeInfo(
-                    id, "", "", id.name(), "", 1, 0, 0, Health.DOWN, false, false, null, 0)));
+                    id, "", "", id.name(), "", 1, 0, 0, Health.DOWN, false, false, null, 0, null)));
   }
 
   /**

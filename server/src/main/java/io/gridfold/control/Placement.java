@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses nodes for replicas. Distinct machines come first, then nodes that are up and have room,
- * then distinct zones, then the least load. It lives for one plan, and counts what that plan adds.
+ * then distinct zones, then those that are no {@link Spares}, then the least load. It lives for one
+ * plan, and counts what that plan adds.
  */
 final class Placement {
   static final int COPIES = 3;
@@ -55,6 +56,7 @@ final class Placement {
 
   private final Context context;
   private final LastHeartbeats heartbeats;
+  private final Set<NodeId> spares;
 
   private final Map<NodeId, Load> loads = new HashMap<>();
   private final Map<Integer, LastHeartbeats.Activity> activities = new HashMap<>();
@@ -67,6 +69,7 @@ final class Placement {
     this.heartbeats = heartbeats;
     ClusterMap map = context.map();
 
+    spares = hasSpareNodes(map) ? Spares.of(map, heartbeats, this::isFit) : Set.of();
     map.openStreams().forEach(this::addStream);
     if (hasSpareNodes(map)) {
       // Machines differ, so one that cannot keep up counts as more loaded than its tiles explain.
@@ -166,6 +169,13 @@ final class Placement {
     return node.takesWork()
         && !heartbeats.isFull(node.id())
         && !heartbeats.keepsCrashing(node.id());
+  }
+
+  /**
+   * Whether the node should be left out of such work. History goes to all nodes' heaps and disks.
+   */
+  boolean isSpared(NodeId node, Measure measure) {
+    return measure != Measure.ROWS && spares.contains(node);
   }
 
   /** The best fit node to stand beside these, or null. */
@@ -273,6 +283,7 @@ final class Placement {
             (other.machine().equals(node.machine()) ? 8 : 0)
                 | (other.zone().equals(node.zone()) ? 1 : 0);
       }
+      rank = 2 * rank + (isSpared(node.id(), measure) ? 1 : 0);
       // Among idle nodes, one on the idlest machine, and then the emptiest: that is what spreads
       // history over all the disks.
       double load =

@@ -203,7 +203,8 @@ final class Replicas implements Policy {
               tile,
               Stream.concat(tile.replicas().stream(), readers.stream()).toList(),
               Placement.RESERVES_AFTER_MOVE);
-      if (node == null) {
+      // A spare would bring no core that the replicas lack.
+      if (node == null || placement.isSpared(node, Placement.Measure.HEAT)) {
         break;
       }
       double relief = open ? cores / replicas - cores / (replicas + readers.size() + 1) : 0;

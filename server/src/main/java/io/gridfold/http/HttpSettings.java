@@ -45,23 +45,4 @@ public record HttpSettings(
           "the base map's URL must look like https://host/{z}/{x}/{y}.png");
     }
   }
-
-  /** A second listener on these threads, at a free port and without TLS or a log. */
-  public HttpSettings beside(String otherHost, Tokens otherTokens, Meters otherMeters) {
-    return new HttpSettings(
-        otherHost,
-        0,
-        loops,
-        channelType,
-        quickWork,
-        bulkWork,
-        null,
-        otherTokens,
-        origins,
-        otherMeters,
-        () -> "",
-        _ -> {},
-        memoryBytes,
-        null);
-  }
 }

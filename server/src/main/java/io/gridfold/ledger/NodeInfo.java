@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param bootNonce what that start chose, so that it can recognise its own registration
  * @param kernel null if the machine's name was given
  * @param stamp what each part of its folder bears; 0 if a release before 0.5.0 registered it
+ * @param share null if it is not known
  */
 public record NodeInfo(
     @JsonProperty("id") NodeId id,
@@ -28,7 +29,20 @@ public record NodeInfo(
     @JsonProperty("draining") boolean draining,
     @JsonProperty("drainPaused") boolean drainPaused,
     @JsonProperty("kernel") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kernel kernel,
-    @JsonProperty("stamp") long stamp) {
+    @JsonProperty("stamp") long stamp,
+    @JsonProperty("share") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable MachineShare share) {
+  /**
+   * What a node has of its machine.
+   *
+   * @param coreList the cores that it may run on, as in 0-3. Nodes with one list share them
+   * @param cores how many those are, though it may use fewer
+   */
+  public record MachineShare(
+      @JsonProperty("coreList") String coreList,
+      @JsonProperty("cores") int cores,
+      @JsonProperty("memoryMib") long memoryMib) {}
+
   /** What a node sees of its machine. Containers have their own host names, but one boot id. */
   public record Kernel(
       @JsonProperty("hostName") String hostName, @JsonProperty("bootId") String bootId) {}
@@ -89,7 +103,8 @@ public record NodeInfo(
         drain == Drain.ON,
         drain == Drain.PAUSED,
         kernel,
-        stamp);
+        stamp,
+        share);
   }
 
   public NodeInfo at(String newAddress, String newUrl) {
@@ -106,7 +121,8 @@ public record NodeInfo(
         draining,
         drainPaused,
         kernel,
-        stamp);
+        stamp,
+        share);
   }
 
   public NodeInfo on(String newMachine) {
@@ -123,7 +139,8 @@ public record NodeInfo(
         draining,
         drainPaused,
         kernel,
-        stamp);
+        stamp,
+        share);
   }
 
   public NodeInfo stamped(long newStamp) {
@@ -140,7 +157,8 @@ public record NodeInfo(
         draining,
         drainPaused,
         kernel,
-        newStamp);
+        newStamp,
+        share);
   }
 
   /** Whether this lacks something that the node has said of itself. */

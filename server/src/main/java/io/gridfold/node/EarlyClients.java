@@ -15,9 +15,6 @@ public final class EarlyClients {
   /** A node keeps up once no request has been refused or nearly late for this long. */
   static final long CALM_NANOS = 3 * Tuning.SECONDS;
 
-  /** A node that is overloaded for good must still become ready. */
-  private static final long LONGEST_NANOS = 40 * Tuning.SECONDS;
-
   private final LongSupplier clock;
   private volatile long calmAtNanos;
 
@@ -52,8 +49,8 @@ public final class EarlyClients {
    * Begins the wait, and tells when it is over: once the node has caught up with its cluster and
    * keeps up with them, or too late.
    */
-  public BooleanSupplier beginWait(BooleanSupplier caughtUp) {
-    long endNanos = clock.getAsLong() + LONGEST_NANOS;
+  public BooleanSupplier beginWait(BooleanSupplier caughtUp, long longestNanos) {
+    long endNanos = clock.getAsLong() + longestNanos;
     return () -> (caughtUp.getAsBoolean() && areKeptUpWith()) || clock.getAsLong() - endNanos >= 0;
   }
 }

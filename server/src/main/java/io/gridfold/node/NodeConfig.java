@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param url where clients reach it
  * @param zone empty if none
  * @param kernel null if the machine's name was given
+ * @param share null if it is not known
  * @param absent ledger members that an operator has declared lost
  */
 public record NodeConfig(
@@ -23,5 +24,6 @@ public record NodeConfig(
     NodeInfo.@Nullable Kernel kernel,
     String zone,
     int cores,
+    NodeInfo.@Nullable MachineShare share,
     Contacts contacts,
     List<NodeId> absent) {}

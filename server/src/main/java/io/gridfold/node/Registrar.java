@@ -41,7 +41,8 @@ final class Registrar {
             false,
             false,
             config.kernel(),
-            0);
+            0,
+            config.share());
     pacer = new Pacer(context.loop(), () -> REPEAT_NANOS, this::join);
     warnAtNanos = context.nowNanos() + FIRST_WARNING_NANOS;
   }

@@ -32,7 +32,6 @@ public final class FileDisk implements Disk {
   private static final int STEP_BYTES = 256 << 10;
 
   private final Path root;
-  private final Consumer<Output> onCreated;
   private final HiddenLimit hiddenLimit =
       new HiddenLimit(System::nanoTime, HiddenLimit::takesFiles);
   private final OpenCalls calls = new OpenCalls();
@@ -43,11 +42,6 @@ public final class FileDisk implements Disk {
 
   /** Creates the folder if it does not exist. */
   public FileDisk(Path root) {
-    this(root, _ -> {});
-  }
-
-  FileDisk(Path root, Consumer<Output> onCreated) {
-    this.onCreated = onCreated;
     this.root = root.toAbsolutePath().normalize();
     writing("", () -> Files.createDirectories(this.root));
   }
@@ -61,9 +55,7 @@ public final class FileDisk implements Disk {
           Files.createDirectories(file.getParent());
           // Truncating instead would change what a mapping of the old file shows.
           Files.deleteIfExists(file);
-          var output = new FileOutput(path, FileChannel.open(file, CREATE_NEW, WRITE));
-          onCreated.accept(output);
-          return output;
+          return new FileOutput(path, FileChannel.open(file, CREATE_NEW, WRITE));
         });
   }
 

@@ -7,9 +7,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 
 /** A {@link Loop} on a Netty event loop, whose thread can also serve sockets. */
 final class NettyLoop implements Loop, PeerThreads.SocketLoop {
@@ -17,15 +15,8 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
   private static final long TASK_TURN_MILLIS = 1;
 
   private final EventLoop events;
-  private final UnaryOperator<Runnable> wrapper;
 
   NettyLoop(String name) {
-    this(name, UnaryOperator.identity());
-  }
-
-  /** Each task goes through {@code wrapper}, which may catch what would stop the process. */
-  NettyLoop(String name, UnaryOperator<Runnable> wrapper) {
-    this.wrapper = wrapper;
     events =
         new SingleThreadIoEventLoop(
             null,
@@ -43,11 +34,6 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
     return events;
   }
 
-  /** Waits for the thread to end. Timers and later tasks are dropped. */
-  void close() {
-    var _ = events.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
-  }
-
   @Override
   public long nanoTime() {
     return System.nanoTime();
@@ -55,19 +41,11 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
 
   @Override
   public void execute(Runnable task) {
-    try {
-      events.execute(Fatal.guard(wrapper.apply(task)));
-    } catch (RejectedExecutionException _) {
-      // It is closed, since its queue has no bound.
-    }
+    events.execute(Fatal.guard(task));
   }
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    try {
-      var _ = events.schedule(Fatal.guard(wrapper.apply(task)), delayNanos, TimeUnit.NANOSECONDS);
-    } catch (RejectedExecutionException _) {
-      // It is closed.
-    }
+    var _ = events.schedule(Fatal.guard(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 }

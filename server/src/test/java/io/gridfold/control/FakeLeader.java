@@ -68,7 +68,20 @@ final class FakeLeader implements Loop {
 
   static NodeInfo node(NodeId id, String machine, String zone, long incarnation) {
     return new NodeInfo(
-        id, "", "", machine, zone, 4, incarnation, 1, NodeInfo.Health.UP, false, false, null, 0);
+        id,
+        "",
+        "",
+        machine,
+        zone,
+        4,
+        incarnation,
+        1,
+        NodeInfo.Health.UP,
+        false,
+        false,
+        null,
+        0,
+        null);
   }
 
   /** The node says that it holds all that the map gives it, but for the tiles that it lacks. */

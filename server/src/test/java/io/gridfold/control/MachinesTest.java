@@ -30,7 +30,8 @@ class MachinesTest {
             false,
             false,
             kernel,
-            0);
+            0,
+            null);
     var changed = new ArrayList<>(List.of(node));
     Machines.name(nodes.values(), changed);
     changed.forEach(one -> nodes.put(one.id(), one));

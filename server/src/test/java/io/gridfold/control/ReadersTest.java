@@ -69,7 +69,8 @@ class ReadersTest {
                 false,
                 false,
                 null,
-                0)));
+                0,
+                null)));
     run(20, 0.1, 0, 0, 0);
     assertEquals(nodes.subList(0, 3), context.map().tile(1).holders());
     run(10, 0.6, 0, 0, 0);

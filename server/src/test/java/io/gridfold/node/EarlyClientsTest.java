@@ -43,7 +43,7 @@ class EarlyClientsTest {
   }
 
   private void awaitKeepingUp(BooleanSupplier caughtUp) {
-    BooleanSupplier over = clients.beginWait(caughtUp);
+    BooleanSupplier over = clients.beginWait(caughtUp, 40_000_000_000L);
     while (!over.getAsBoolean()) {}
   }
 

@@ -16,8 +16,10 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -31,8 +33,24 @@ import org.junit.jupiter.api.io.TempDir;
 class ShortFileTest {
   @Test
   void everyReadOfAFileThatWasCutShortIsDamage(@TempDir Path dir) throws Throwable {
-    Env env =
-        new ScratchEnv(ScratchEnvTest.poolsOnly(Executors.newSingleThreadExecutor()), dir).env();
+    Executor pool = Executors.newSingleThreadExecutor();
+    var env =
+        new Env(
+            new NettyLoop("main"),
+            null,
+            pool,
+            pool,
+            pool,
+            pool,
+            pool,
+            pool,
+            null,
+            new FileDisk(dir),
+            null,
+            null,
+            InstantSource.system(),
+            new PrometheusMeters(),
+            null);
     // A hot index would answer without the file.
     TileStore store = Stores.of(env, StoreSettings.standard(256 << 20, 0)).create("tile", _ -> {});
     store.add(1, List.of(rows(20_000)));

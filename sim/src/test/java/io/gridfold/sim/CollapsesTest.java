@@ -64,7 +64,6 @@ class CollapsesTest {
   }
 
   @Test
-  @ExpectedToFail("live writes: load")
   void manyColdNodesRefuseNothing() {
     assertMeetsItsGoals(Collapse.MANY_COLD_NODES, true);
   }

@@ -1,18 +1,18 @@
 package io.gridfold.cli.node;
 
-import io.gridfold.cli.node.LoopbackClient.Request;
 import io.gridfold.reading.Piece;
 import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.function.DoubleSupplier;
 
 /**
- * Draws a {@link WarmUp}'s requests: the traffic of one city. Compiled code is thrown away when it
- * first takes a branch, so they are as varied as real ones. The readings' clock runs fast and
- * reaches the present at the end, so that the index comes to span minutes. One thread uses it.
+ * Draws the {@link Training}'s requests: the traffic of one city, as varied as real traffic. The
+ * readings' clock runs fast and reaches the present at the end, so that the index comes to span
+ * minutes. One thread uses it.
  */
 final class MadeUpRequests {
-  private static final String PATH = "/v1/datasets/" + WarmUp.NAME;
+  private static final String PATH = "/v1/datasets/training";
   private static final long SPAN_MILLIS = 120_000;
   private static final int CARS = 20_000;
 
@@ -22,11 +22,19 @@ final class MadeUpRequests {
   private static final int SPREAD = 600_000;
   private static final int ONE_DEGREE = 10_000_000;
 
+  /** A GET if it has no type. */
+  record Request(String path, String type, String body) {
+    static Request get(String path) {
+      return new Request(path, "", "");
+    }
+  }
+
   private final SplittableRandom random;
-  private final WarmUpProgress progress;
+  private final DoubleSupplier progress;
   private Request last = Request.get("/v1/status");
 
-  MadeUpRequests(int seed, WarmUpProgress progress) {
+  /** The progress goes from 0 to 1. */
+  MadeUpRequests(int seed, DoubleSupplier progress) {
     this.random = new SplittableRandom(seed);
     this.progress = progress;
   }
@@ -75,7 +83,8 @@ final class MadeUpRequests {
           case 1 -> "/v1/datasets";
           case 2, 3 -> PATH + "/readings?bbox=" + box(1) + range;
           case 4, 5 -> PATH + "/grid?cols=32&rows=32&bbox=" + box(9) + range;
-          case 6, 7, 8, 9 -> frame();
+          case 6 -> "/metrics";
+          case 7, 8, 9 -> frame();
           default ->
               PATH
                   + "/aggregate?bbox="
@@ -157,7 +166,7 @@ final class MadeUpRequests {
   }
 
   private long behindMillis() {
-    return (long) ((1 - progress.share()) * SPAN_MILLIS);
+    return (long) ((1 - progress.getAsDouble()) * SPAN_MILLIS);
   }
 
   private String time(int lateMillis) {

@@ -7,6 +7,7 @@ import io.gridfold.ledger.NodeInfo;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.runtime.transport.HostPort;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,19 +16,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A node's options. Each is also a key of its config file. */
 final class NodeOptions {
-  private static final Duration WARM_UP = Duration.ofSeconds(20);
-
-  /** The cluster may be waiting, and real searches warm the node better than made-up ones. */
-  private static final Duration RESTART_WARM_UP = Duration.ofSeconds(5);
-
-  private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(30);
-  private static final Duration SMALL_WARM_UP = Duration.ofSeconds(4);
+  /** A node that is overloaded for good must still become ready. */
+  private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(40);
 
   @Option(names = "--name", description = "The node's name, which it keeps for life.")
   String name = "";
@@ -143,7 +140,8 @@ final class NodeOptions {
   @Option(
       names = "--warm-up",
       paramLabel = "TIME",
-      description = "The longest to run made-up requests before joining: up to 30s, or off.")
+      description =
+          "After a restart, the longest to stay unready while clients are too many: up to 40s, or off.")
   @Nullable String warmUp;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Changes a threshold.")
@@ -169,7 +167,7 @@ final class NodeOptions {
     require(security == null || !insecure, "give --security or --insecure, not both");
     Names.check(name);
     Names.check(cluster);
-    var _ = warmUpTime(false, true);
+    var _ = warmUpTime();
     var _ = Origins.of(origins);
     var address = peerBind().getAddress();
     require(
@@ -185,18 +183,8 @@ final class NodeOptions {
     return new HostPort(bind, peerPort).resolve();
   }
 
-  /**
-   * Small nodes come many to a machine, so they warm up only at their first start, when no node of
-   * their cluster may be warm. A lone founder is for development.
-   */
-  Duration warmUpTime(boolean small, boolean firstStart) {
-    if (warmUp != null) {
-      return parseWarmUp(warmUp);
-    }
-    if ((founders.size() == 1 && seeds.isEmpty()) || (small && !firstStart)) {
-      return Duration.ZERO;
-    }
-    return small ? SMALL_WARM_UP : firstStart ? WARM_UP : RESTART_WARM_UP;
+  Duration warmUpTime() {
+    return warmUp == null ? LONGEST_WARM_UP : parseWarmUp(warmUp);
   }
 
   private static Duration parseWarmUp(String text) {
@@ -206,11 +194,11 @@ final class NodeOptions {
       return time;
     } catch (IllegalArgumentException | ArithmeticException e) {
       throw new IllegalArgumentException(
-          "--warm-up takes 'off', or a time of up to 30s, but got '" + text + "'", e);
+          "--warm-up takes 'off', or a time of up to 40s, but got '" + text + "'", e);
     }
   }
 
-  NodeConfig toNodeConfig(int cores) throws IOException {
+  NodeConfig toNodeConfig(int cores, long memoryMib) throws IOException {
     String host = advertise == null ? bind : advertise;
     String address = new HostPort(host, peerPort).toString();
     var kernel = new NodeInfo.Kernel(readKernel("hostname"), readKernel("random/boot_id"));
@@ -227,8 +215,22 @@ final class NodeOptions {
         machine == null ? kernel : null,
         zone,
         cores,
+        readShare(memoryMib),
         new Contacts(addresses(founders), otherSeeds),
         absent.stream().map(lost -> new NodeId(Names.check(lost.strip()))).toList());
+  }
+
+  /** The JVM's own count will not do, since the launcher lowers it for a small node. */
+  private static NodeInfo.@Nullable MachineShare readShare(long memoryMib) throws IOException {
+    var status = new Properties();
+    try (var in = Files.newInputStream(Path.of("/proc/self/status"))) {
+      status.load(in);
+    }
+    return status.getProperty("Cpus_allowed_list") instanceof String list
+            && status.getProperty("Cpus_allowed") instanceof String mask
+        ? new NodeInfo.MachineShare(
+            list, new BigInteger(mask.replace(",", ""), 16).bitCount(), memoryMib)
+        : null;
   }
 
   private static String readKernel(String value) throws IOException {

@@ -12,6 +12,7 @@ import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.runtime.Fatal;
 import io.gridfold.runtime.FolderLock;
+import io.gridfold.runtime.KernelSwitch;
 import io.gridfold.runtime.PrometheusMeters;
 import io.gridfold.runtime.RealEnv;
 import io.gridfold.runtime.Scheduler;
@@ -39,7 +40,7 @@ final class NodeProcess {
 
   private NodeProcess(NodeOptions options) throws IOException {
     this.options = options;
-    config = options.toNodeConfig(Runtime.getRuntime().availableProcessors());
+    config = options.toNodeConfig(Runtime.getRuntime().availableProcessors(), memory.totalMib());
     Secrets.refusedGauge(meters).accept(0);
     secrets =
         options.security == null ? null : new Secrets(options.security, config.self(), meters);
@@ -52,6 +53,7 @@ final class NodeProcess {
   }
 
   private void run() throws IOException, InterruptedException {
+    KernelSwitch.begin();
     var thresholds = Thresholds.of(memory.memoryBytes(), memory.hotBytes(), options.thresholds);
     var scheduler = new Scheduler(config.cores(), thresholds.tuning().isSmall(), meters);
     HttpSettings httpSettings = httpSettings(scheduler);
@@ -59,11 +61,9 @@ final class NodeProcess {
     try (var lock = new FolderLock(options.dir)) {
       lock.claim(FolderLock.owner(options.name, options.cluster));
       Env env = RealEnv.start(options.dir, scheduler, peerSettings, meters);
-      env.disk().deleteIfRoom(WarmUp.NAME);
       var node = new Node(env, config, thresholds.tuning(), thresholds.store());
       node.listenBeforeFounding();
       boolean firstStart = !node.recallCluster();
-      Duration warmUp = options.warmUpTime(thresholds.tuning().isSmall(), firstStart);
       // Both ports are open before the node acts, so a mistyped one disturbs no cluster.
       HttpServer http = HttpServer.start(httpSettings, node.service());
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http), "shutdown"));
@@ -71,32 +71,21 @@ final class NodeProcess {
       if (secrets != null) {
         secrets.follow(http, node);
       }
+      Duration warmUp = thresholds.tuning().isSmall() ? Duration.ZERO : options.warmUpTime();
       var clients = new EarlyClients(System::nanoTime);
       node.beginWarmUp(clients::follow);
       if (warmUp.isPositive()) {
         node.rehearse(scheduler::putCompilerLast);
       }
-      // An empty node mostly waits for its copies, so it warms up meanwhile.
-      boolean startsCold = firstStart && !thresholds.tuning().isSmall();
-      if (startsCold) {
-        node.start();
-      }
-      if (warmUp.isPositive()) {
-        Thread reader = RecentFiles.load(options.dir, memory.hotBytes());
-        new WarmUp(env, options.dir, config.cores(), httpSettings)
-            .run(warmUp, memory.memoryBytes(), memory.hotBytes());
-        reader.interrupt();
-      }
-      if (!startsCold) {
-        node.start();
-      }
+      node.start();
       if (warmUp.isPositive() && !firstStart) {
-        BooleanSupplier over = clients.beginWait(node::hasCaughtUp);
+        BooleanSupplier over = clients.beginWait(node::hasCaughtUp, warmUp.toNanos());
         while (!over.getAsBoolean()) {
           Thread.sleep(10);
         }
       }
       node.endWarmUp();
+      PrepareCommand.runIfMissing(memory.totalMib());
       new CountDownLatch(1).await();
     }
   }

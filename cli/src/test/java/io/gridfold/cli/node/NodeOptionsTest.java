@@ -50,7 +50,7 @@ class NodeOptionsTest {
         "--name a --dir d --seed h:1 --bind 0.0.0.0 --insecure | needs --advertise",
         "--name a --dir d --seed h:1 --insecure --security s | not both",
         "--name a --dir d --seed h:1 --absent a | not this one",
-        "--name a --dir d --seed h:1 --warm-up 5m | up to 30s",
+        "--name a --dir d --seed h:1 --warm-up 5m | up to 40s",
         "--name a --dir d --seed h:1 --warm-up 5 | but got '5'"
       })
   void aWrongOrUnsafeLineIsRefused(String line, String reason) {
@@ -58,32 +58,32 @@ class NodeOptionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "--seed h:1, false, true, 20",
-    "--seed h:1, false, false, 5",
-    "--seed h:1, true, true, 4",
-    "--seed h:1, true, false, 0",
-    "--founders a=h:1, false, true, 0",
-    "--founders a=h:1 --warm-up 9s, true, false, 9",
-    "--seed h:1 --warm-up off, false, true, 0"
-  })
-  void aWarmUpSuitsTheNode(String line, boolean small, boolean firstStart, long seconds) {
-    assertEquals(seconds, options(line).warmUpTime(small, firstStart).toSeconds());
+  @CsvSource({"--seed h:1, 40", "--seed h:1 --warm-up 9s, 9", "--seed h:1 --warm-up off, 0"})
+  void aWarmUpLastsAsLongAsItIsTold(String line, long seconds) {
+    assertEquals(seconds, options(line).warmUpTime().toSeconds());
+  }
+
+  @Test
+  void aNodeCountsAllTheCoresThatItSharesThoughItUsesOne() throws IOException {
+    var share = options("--name a --dir d --seed h:1").toNodeConfig(1, 512).share();
+    assertTrue(share.cores() >= Runtime.getRuntime().availableProcessors(), share::toString);
+    assertTrue(share.coreList().matches("[-,0-9]+"), share::toString);
   }
 
   @Test
   void anIpv6AddressMayHaveItsBrackets() throws IOException {
     var options = options("--name a --dir d --seed h:1 --bind [::1]");
     options.check();
-    assertEquals("http://[::1]:8400", options.toNodeConfig(4).url());
-    assertEquals("[::1]:7400", options.toNodeConfig(4).address());
+    assertEquals("http://[::1]:8400", options.toNodeConfig(4, 512).url());
+    assertEquals("[::1]:7400", options.toNodeConfig(4, 512).address());
   }
 
   @Test
   void aNodeWithoutAMachineNameGivesItsKernel() throws IOException {
     String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
-    assertEquals(bootId, options("--name a --dir d --seed h:1").toNodeConfig(1).kernel().bootId());
-    assertNull(options("--name a --dir d --seed h:1 --machine m").toNodeConfig(1).kernel());
+    assertEquals(
+        bootId, options("--name a --dir d --seed h:1").toNodeConfig(1, 512).kernel().bootId());
+    assertNull(options("--name a --dir d --seed h:1 --machine m").toNodeConfig(1, 512).kernel());
   }
 
   @Test
@@ -96,7 +96,7 @@ class NodeOptionsTest {
   void foundersAgreeInAnyOrder() throws IOException {
     var config =
         options("--name b --dir d --founders c=h:3,a=[::1]:1,b=h:2 --advertise ::1")
-            .toNodeConfig(4);
+            .toNodeConfig(4, 512);
     assertEquals(
         List.of(new NodeId("a"), new NodeId("b"), new NodeId("c")),
         config.contacts().founderNames());
@@ -124,7 +124,8 @@ class NodeOptionsTest {
     assertEquals(2, options.port);
     assertTrue(options.insecure);
     assertEquals(
-        List.of(new NodeId("h:1"), new NodeId("g:2")), options.toNodeConfig(1).contacts().all());
+        List.of(new NodeId("h:1"), new NodeId("g:2")),
+        options.toNodeConfig(1, 512).contacts().all());
     assertEquals(Map.of("give-up", "5m", "fan-out", "9"), options.thresholds);
   }
 
@@ -132,7 +133,7 @@ class NodeOptionsTest {
   void theExampleFileIsValid() throws IOException {
     var options = withFile(Files.readString(Path.of("../deploy/node.conf")));
     options.check();
-    assertEquals(3, options.toNodeConfig(1).contacts().founders().size());
+    assertEquals(3, options.toNodeConfig(1, 512).contacts().founders().size());
   }
 
   @Test

@@ -40,28 +40,6 @@ class ThreeNodesIT {
   }
 
   @Test
-  void aNewClusterWarmsUpOnStandInsThatLeaveNothing() throws Exception {
-    try (var cluster = TestCluster.start(dir, 3)) {
-      for (int node = 0; node < 3; node++) {
-        String log = Files.readString(cluster.log(node));
-        assertTrue(log.contains("warms up on a stand-in"), log);
-        assertTrue(log.matches("(?s).*The stand-in served .*node-\\d joined its cluster.*"), log);
-        assertFalse(Files.exists(Path.of(cluster.node(node).dir(), "stand-in")));
-        assertEquals(0, cluster.json(node, "/v1/datasets").required("datasets").size());
-        String metrics = cluster.get(node, "/metrics").body();
-        assertTrue(metrics.contains("gridfold_rows_acknowledged_total 0.0"), metrics);
-      }
-      // Three at once on two cores hardly get to their first request.
-      cluster.kill(0);
-      cluster.launch(0, "--warm-up", "8s");
-      cluster.awaitReady(0);
-      String log = Files.readString(cluster.log(0));
-      String last = log.substring(log.lastIndexOf("The stand-in served"));
-      assertTrue(last.matches("(?s)\\D*[1-9]\\d* writes and [1-9]\\d* queries.*"), log);
-    }
-  }
-
-  @Test
   void anOperatorInspectsShrinksAndTidiesACluster() throws Exception {
     try (var cluster = TestCluster.start(dir, 4)) {
       String url = "--url=" + cluster.url(1);

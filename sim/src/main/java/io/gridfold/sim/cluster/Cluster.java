@@ -87,6 +87,7 @@ public final class Cluster {
             null,
             zoneOfMachine.apply(machine),
             settings.cores(),
+            null,
             contacts,
             List.of());
     var member = new Member(host, config, settings);

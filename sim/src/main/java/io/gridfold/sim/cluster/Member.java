@@ -4,6 +4,7 @@ import io.gridfold.api.Service;
 import io.gridfold.env.Env;
 import io.gridfold.identity.Contacts;
 import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.NodeInfo.MachineShare;
 import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.sim.world.Host;
@@ -73,6 +74,15 @@ public final class Member {
   /** From its next start on, its options name these seeds. */
   public void setSeeds(List<Member> seeds) {
     List<String> addresses = seeds.stream().map(seed -> seed.host.address()).toList();
+    configure(config.share(), new Contacts(contacts().founders(), addresses));
+  }
+
+  /** From its next start on, it reports this share of its machine. */
+  public void setShare(MachineShare share) {
+    configure(share, contacts());
+  }
+
+  private void configure(@Nullable MachineShare share, Contacts contacts) {
     config =
         new NodeConfig(
             config.self(),
@@ -82,7 +92,8 @@ public final class Member {
             config.kernel(),
             config.zone(),
             config.cores(),
-            new Contacts(contacts().founders(), addresses),
+            share,
+            contacts,
             config.absent());
   }
 

@@ -3,6 +3,7 @@ package io.gridfold.sim.load;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
+import io.gridfold.ledger.NodeInfo.MachineShare;
 import io.gridfold.node.EarlyClients;
 import io.gridfold.node.Node;
 import io.gridfold.reading.Box;
@@ -49,7 +50,10 @@ final class Site implements AutoCloseable {
     this.size = size;
     hardware = new Hardware(world, size.hardware());
     // Nodes that share cores still name three machines, since the checks count copies by those.
-    rig = Rig.start(world, size.settings(), size.nodes(), Math.max(3, size.machines()));
+    int named = Math.max(3, size.machines());
+    rig = Rig.start(world, size.settings(), size.nodes(), named);
+    int coresEach = Math.ceilDiv(size.machines() * size.machineCores(), named);
+    nodes().forEach(node -> node.setShare(new MachineShare("all", coresEach, size.memoryMib())));
     dataset = rig.history().dataset("speed");
     cities = new Cities(world.random());
     front = new Front(rig, hardware, size);
@@ -89,7 +93,7 @@ final class Site implements AutoCloseable {
     node.rehearse(threads::putCompilerLast);
     when(
         () -> !threads.isLaunching(),
-        () -> when(clients.beginWait(node::hasCaughtUp), node::endWarmUp));
+        () -> when(clients.beginWait(node::hasCaughtUp, 40 * SECONDS), node::endWarmUp));
   }
 
   private void when(BooleanSupplier condition, Runnable action) {

@@ -13,10 +13,8 @@ import java.util.Objects;
  */
 final class Compiler {
   private static final long STEP_NANOS = 20_000_000;
-  private static final double PART_NANOS =
-      (double) Cost.COMPILING_NANOS / (Code.values().length - 1);
 
-  private static final class Part {
+  private final class Part {
     final Code code;
     double doneNanos;
     double wantedNanos;
@@ -24,30 +22,39 @@ final class Compiler {
 
     Part(Code code, double doneShare) {
       this.code = code;
-      compile(code == Code.KERNEL ? PART_NANOS : doneShare * PART_NANOS);
+      compile(code == Code.KERNEL ? partNanos : doneShare * partNanos);
       wantedNanos = doneNanos;
     }
 
     void compile(double nanos) {
-      doneNanos = Math.min(PART_NANOS, doneNanos + nanos);
-      double left = 1 - doneNanos / PART_NANOS;
-      slowdown = StrictMath.pow(code.coldFactor, left * left);
+      doneNanos = Math.min(partNanos, doneNanos + nanos);
+      double left = 1 - doneNanos / partNanos;
+      double last = code == Code.KERNEL ? 1 : lastFactor;
+      slowdown = last * StrictMath.pow(code.coldFactor / last, left * left);
     }
 
     double queuedNanos() {
-      return doneNanos < PART_NANOS ? wantedNanos - doneNanos : 0;
+      return doneNanos < partNanos ? wantedNanos - doneNanos : 0;
     }
   }
 
   private final NodeThreads threads;
   private final Map<Code, Part> parts = new EnumMap<>(Code.class);
+  private final double partNanos;
+  private final double lastFactor;
   private boolean busy;
   int nice;
 
-  Compiler(NodeThreads threads, long doneNanos) {
+  Compiler(NodeThreads threads, Cost.Launch launch) {
     this.threads = threads;
+    lastFactor = launch.lastFactor();
+    double allNanos = (double) launch.allCompilingNanos();
+    partNanos = allNanos / (Code.values().length - 1);
     for (Code code : Code.values()) {
-      parts.put(code, new Part(code, (double) doneNanos / Cost.COMPILING_NANOS));
+      parts.put(
+          code,
+          new Part(
+              code, threads.hardware.startsCold ? (double) launch.compilingNanos() / allNanos : 1));
     }
   }
 
@@ -57,7 +64,7 @@ final class Compiler {
     double nanos = warmNanos * part.slowdown;
     part.wantedNanos += nanos * Cost.COMPILING_FOR_RUNNING;
     if (threads.hardware.compilesInstantly && part.queuedNanos() >= STEP_NANOS) {
-      part.compile(PART_NANOS);
+      part.compile(partNanos);
     } else if (!busy && part.queuedNanos() >= STEP_NANOS) {
       compileNext();
     }

@@ -41,16 +41,18 @@ public enum Cost {
   /** A row that is probed for reads so many pages in turn. */
   static final int PAGES_A_PROBE = 3;
 
-  /** All that a process has to compile, in equal parts for each kind of {@link Code}. */
-  static final long COMPILING_NANOS = 41_000_000_000L;
-
   /** Running cold code for a second gives the compiler work for so many. */
   static final double COMPILING_FOR_RUNNING = 0.8;
 
-  /** The CPU that a process takes before it joins its cluster, and the compilers' part of that. */
-  record Launch(long nanos, long compilingNanos) {
-    static final Launch SMALL = new Launch(6_300_000_000L, 2_100_000_000L);
-    static final Launch LARGE = new Launch(18_000_000_000L, 10_000_000_000L);
+  /**
+   * The CPU that a process takes before it joins its cluster, and the compilers' part of that.
+   *
+   * @param allCompilingNanos all that it has to compile, in equal parts for each {@link Code}
+   * @param lastFactor how many times slower its code stays. A small node has only C1
+   */
+  record Launch(long nanos, long compilingNanos, long allCompilingNanos, double lastFactor) {
+    static final Launch SMALL = new Launch(2_400_000_000L, 850_000_000L, 2_000_000_000L, 1.5);
+    static final Launch LARGE = new Launch(7_000_000_000L, 4_000_000_000L, 41_000_000_000L, 1);
   }
 
   /** Code that gets compiled together, and how many times slower it is at first. */
@@ -61,8 +63,8 @@ public enum Cost {
     ADDING(6),
     FOLDING(9),
     BUILDING(9),
-    HOT_SEARCH(30),
-    STORED_SEARCH(30);
+    HOT_SEARCH(22),
+    STORED_SEARCH(22);
 
     final double coldFactor;
 

@@ -40,8 +40,7 @@ public final class NodeThreads {
     cores = hardware.coresOf(process.host);
     Hardware.Spec spec = hardware.spec;
     Cost.Launch launch = spec.small() ? Cost.Launch.SMALL : Cost.Launch.LARGE;
-    compiler =
-        new Compiler(this, hardware.startsCold ? launch.compilingNanos() : Cost.COMPILING_NANOS);
+    compiler = new Compiler(this, launch);
     loops = new SimClientLoops(this, spec.nodeCores());
     var pools = new SharePolicy<>(loops, spec.small(), process::nanoTime, new Pools());
     pools.folding.stepped = true;

@@ -96,6 +96,7 @@ record Trial(Path folder, int number) {
       }
     }
     Path bin = Files.createDirectories(folder.resolve("release/bin"));
+    Files.copy(Path.of("bin/start-cache.sh"), bin.resolve("start-cache.sh"), REPLACE_EXISTING);
     return Files.copy(
         Path.of("bin/gridfold"), bin.resolve("gridfold"), REPLACE_EXISTING, COPY_ATTRIBUTES);
   }
