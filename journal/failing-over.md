@@ -70,9 +70,15 @@ The third row hardly shows the gain, and the first run, which had no timeline, l
 The timelines put most of those worst times at the moment when clients go back to the cold node, in both builds. The 377 came three seconds after the kill, and that run also stalled for 360 ms with no fault; we did not find the cause.
 The target at three times Kestrel's load has not been measured.
 
+## A writer with a slow disk
+
+The new timing made `SlowMachineTest` fail on its seed, with a p99 of 160 ms for a limit of 50. It failed on 2 of 30 seeds before, and on 3 after. A voter with a slow disk hears of cuts late, since its Raft loop waits for syncs.
+Its stream was quick only while the other nodes' rounds happened to ask it, which made it fetch the cuts. Now a voter to which peers have lately brought nearly all cuts subscribes to them, as other nodes do. All 30 seeds pass.
+
 ## Tests that changed
 
 - `ReplicationTest` times the election's time-out, so its leader now reboots, which closes no connection.
 - Three tests failed on their own seeds, and on 1 to 3 of 12 seeds without this change. `FailingNodeTest` let a node's first start count towards its crash loop. `LargeClusterTest` needed an even layer, but drew it from about 150 points.
   `WriteCreditTest` could give a writer its credit back while a batch was at two writers. It still fails on 2 of 12 other seeds. In the one that we traced, the starved writer stored a batch that had already left, just after earlier ones were withdrawn. The repeat counts once.
+- `NewLayersTest` took a rate over 6 s, though single seconds range from 46,000 to 150,000 rows, and got 79,566 for a limit of 80,000. Five seeds' mean was 99,000 before and 95,000 after. It now takes 12 s, and with half the streams fails on two seeds of three.
 - `DeadReplicaTest` is unchanged, and caught a fault. A disconnected replica is now asked last, and turning to it used up the budget for retries. That is now free, as for a node that is down.

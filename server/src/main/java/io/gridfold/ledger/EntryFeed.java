@@ -24,6 +24,7 @@ public final class EntryFeed {
   static final long RENEW_NANOS = 500 * Tuning.MILLIS;
   private static final long ANSWER_NANOS = RENEW_NANOS / 3;
   private static final long LEAST_FETCH_NANOS = 3 * Tuning.MILLIS / 2;
+  private static final int STRAY_CUTS = 8;
   private static final Backoff FETCH_AGAIN = new Backoff(Tuning.HEDGE_NANOS / 3, RENEW_NANOS / 2);
 
   private record Waiter(long cut, long order, long deadlineNanos, Runnable then) {}
@@ -45,6 +46,13 @@ public final class EntryFeed {
 
   private long followedCut;
   private long renewedAtCut;
+
+  /** How many cuts peers have brought first since the last renewal. */
+  private long broughtCuts;
+
+  /** Whether that was nearly all of them last time, as when this voter's disk is slow. */
+  private boolean raftLags;
+
   private boolean hasLeader;
   private long fetchedAtNanos;
   private long advancedAtNanos;
@@ -122,9 +130,11 @@ public final class EntryFeed {
 
   public void onEntries(NodeId from, Entries message) {
     long cut = message.firstCut();
+    long before = view.cut();
     for (byte[] entry : message.entries()) {
       view.learn(cut++, entry);
     }
+    broughtCuts += hearsRaft() ? view.cut() - before : 0;
     followedCut = from.equals(followed) ? Math.max(followedCut, cut - 1) : followedCut;
     if (!message.entries().isEmpty() && view.cut() >= cut - 1) {
       onLevel.run();
@@ -175,6 +185,8 @@ public final class EntryFeed {
       relays.passOver(followed);
       followed = null;
     }
+    raftLags = broughtCuts > Math.max(STRAY_CUTS, (view.cut() - renewedAtCut) * 3 / 4);
+    broughtCuts = 0;
     renewedAtCut = view.cut();
     follow();
     if (followed != null) {
@@ -208,7 +220,7 @@ public final class EntryFeed {
       relays.parents().forEach(any -> peers.send(any, new Follow(view.cut(), false)));
       return;
     }
-    peers.send(parent, new Follow(view.cut(), !hearsRaft()));
+    peers.send(parent, new Follow(view.cut(), !hearsRaft() || raftLags));
     peers.probe(parent);
     if (!view.isRegistered()) {
       // The parent may be starting too, or cut off from the rest.

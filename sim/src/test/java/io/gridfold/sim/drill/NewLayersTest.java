@@ -156,9 +156,10 @@ class NewLayersTest {
     Fleet fleet = feed(rig, 80_000, 100, 0);
     world.runFor(8 * SECONDS);
     long before = fleet.acknowledgedRows();
-    world.runFor(6 * SECONDS);
+    // Single seconds range from half of the mean to half as much again.
+    world.runFor(12 * SECONDS);
 
-    long rate = (fleet.acknowledgedRows() - before) / 6;
+    long rate = (fleet.acknowledgedRows() - before) / 12;
     assertTrue(rate > 80_000, () -> rate + " rows a second");
   }
 
