@@ -20,7 +20,7 @@ We did not use the large queries' own pool: each pull would queue behind up to t
 
 ## Who is asked
 
-A gateway that sees a replica's node restart passes it over until its answer to a probe says that it has been ready. By itself that cut the reads sent to the node before it was ready from 35 to 93 to none, over three seeds at 500,000 rows a second.
+A gateway that sees a replica's node disconnect or restart passes it over until its answer to a probe says that it has been ready. By itself that cut the reads sent to the node before it was ready from 35 to 93 to none, over three seeds at 500,000 rows a second.
 It did not change the p99 there, since a tile that is behind refuses at once. It is meant for a node whose tiles are level but whose code is cold, which these runs did not have.
 The node is still the last resort, so after a restart of all nothing waits for it. A gateway that had never considered the node before the restart learns of it only from a probe.
 

@@ -121,6 +121,8 @@ public final class Peers {
   /** Takes what {@link Network#onDisconnected} reports. */
   public void disconnected(NodeId node) {
     if (disconnected.add(node)) {
+      // Its next process speaks before the map shows the restart.
+      onRestart(node);
       probedAtNanos.putIfAbsent(node, loop.nanoTime());
       prober.later();
       listeners.forEach(Runnable::run);
