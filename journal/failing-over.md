@@ -81,4 +81,5 @@ Its stream was quick only while the other nodes' rounds happened to ask it, whic
 - Three tests failed on their own seeds, and on 1 to 3 of 12 seeds without this change. `FailingNodeTest` let a node's first start count towards its crash loop. `LargeClusterTest` needed an even layer, but drew it from about 150 points.
   `WriteCreditTest` could give a writer its credit back while a batch was at two writers. It still fails on 2 of 12 other seeds. In the one that we traced, the starved writer stored a batch that had already left, just after earlier ones were withdrawn. The repeat counts once.
 - `NewLayersTest` took a rate over 6 s, though single seconds range from 46,000 to 150,000 rows, and got 79,566 for a limit of 80,000. Five seeds' mean was 99,000 before and 95,000 after. It now takes 12 s, and with half the streams fails on two seeds of three.
+- `CollapsesTest.oneFaultGoesUnnoticed` is still expected to fail, but its mark no longer names the phase: its worst query, of 268 ms, now follows the kill and not a pause.
 - `DeadReplicaTest` is unchanged, and caught a fault. A disconnected replica is now asked last, and turning to it used up the budget for retries. That is now free, as for a node that is down.

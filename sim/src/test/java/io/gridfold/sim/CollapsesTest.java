@@ -58,7 +58,7 @@ class CollapsesTest {
   }
 
   @Test
-  @ExpectedToFail("small queries: pauses")
+  @ExpectedToFail("small queries: ")
   void oneFaultGoesUnnoticed() {
     assertMeetsItsGoals(Collapse.ONE_FAULT_UNDER_LOAD, true);
   }

@@ -107,8 +107,7 @@ final class FailoverTest {
             catchingUp.add(from);
           }
         });
-    outage.load(20 * MILLIS);
-    Member node = scene.node(asked.getLast().id().name());
+    Member node = scene.replicas().stream().filter(outage::writes).findFirst().orElseThrow();
     scene.rig.cluster().holdDown(node);
     node.host().crash();
     outage.load(100 * MILLIS);

@@ -58,12 +58,16 @@ final class Outage {
   Host victim(boolean leads) {
     Member victim =
         gateways.stream()
-            .filter(node -> node.equals(leader) ? leads : !leads && writers.contains(node.host()))
+            .filter(node -> node.equals(leader) ? leads : !leads && writes(node))
             .findFirst()
             .orElseThrow();
     gateways.remove(victim);
     scene.rig.cluster().holdDown(victim);
     return victim.host();
+  }
+
+  boolean writes(Member node) {
+    return writers.contains(node.host());
   }
 
   /** Strikes in the middle of the load. */
