@@ -44,6 +44,9 @@ final class LocalRun implements Run {
       description = "Declare the three founders to be one machine, which lose-founders destroys.")
   boolean foundersTogether;
 
+  @Option(names = "--zones", description = "Put the machines in three zones, for lose-zone.")
+  boolean zones;
+
   @Option(names = "--secure", description = "Use TLS and tokens.")
   boolean secure;
 
@@ -86,6 +89,7 @@ final class LocalRun implements Run {
             setting.dir(),
             nodes,
             foundersTogether,
+            zones,
             setting.port(),
             setting.memory(),
             diskSize,

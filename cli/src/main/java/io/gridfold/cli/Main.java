@@ -3,6 +3,7 @@ package io.gridfold.cli;
 import io.gridfold.bench.BenchCommand;
 import io.gridfold.bench.FeedCommand;
 import io.gridfold.chaos.ChaosCommand;
+import io.gridfold.cli.admin.AcceptLossCommand;
 import io.gridfold.cli.admin.BootstrapCommand;
 import io.gridfold.cli.admin.DeleteCommand;
 import io.gridfold.cli.admin.DrainCommand;
@@ -53,6 +54,7 @@ public final class Main {
     commands.put("bootstrap", () -> new BootstrapCommand());
     commands.put("status", () -> new StatusCommand());
     commands.put("drain", () -> new DrainCommand());
+    commands.put("accept-loss", () -> new AcceptLossCommand());
     commands.put("retention", () -> new RetentionCommand());
     commands.put("delete", () -> new DeleteCommand());
     commands.put("feed", () -> new FeedCommand());

@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 public interface Changes {
   /**
    * Stands for the admin cut of a client that names none, whose changes are outdated only if they
-   * may have lain at a node that stood still. It can neither delete a dataset nor shorten a
-   * retention.
+   * may have lain at a node that stood still. It cannot delete a dataset, shorten a retention or
+   * accept a loss.
    */
   long ANY_ADMIN_CUT = Long.MAX_VALUE;
 
@@ -34,4 +34,9 @@ public interface Changes {
 
   /** Lets a node stay after all, whether its drain is under way or done. */
   CompletableFuture<Long> cancelDrain(String node);
+
+  /**
+   * Goes on for good without the readings that {@link Service#loss} gave this id, and names them.
+   */
+  CompletableFuture<LostReadings> acceptLoss(long id);
 }

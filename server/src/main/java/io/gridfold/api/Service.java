@@ -128,6 +128,9 @@ public interface Service extends Changes {
   /** Why the node must not be stopped just now, in sentences. None if it may be. */
   CompletableFuture<List<String>> obstaclesToStopping(String node);
 
+  /** What is lost, at a fresh cut. */
+  CompletableFuture<LostReadings> loss();
+
   /** Founds a cluster unless a founder or seed knows of one, and gives its id. */
   CompletableFuture<String> bootstrap();
 

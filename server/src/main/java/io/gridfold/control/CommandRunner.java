@@ -15,7 +15,8 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Runs admin commands on the leader: creating, retaining and deleting datasets, and draining nodes.
+ * Runs admin commands on the leader: creating, retaining and deleting datasets, draining nodes, and
+ * accepting a loss.
  */
 final class CommandRunner implements Policy {
   private static final int PLACES_PER_TILE = 40;
@@ -37,11 +38,15 @@ final class CommandRunner implements Policy {
 
   @Override
   public void plan(Draft draft) {
+    // It gets an entry of its own, since other commands may change its tiles.
+    var loss = new LossAcceptance(context, heartbeats);
     commands
         .values()
         .removeIf(command ->
             command.seenCut() < draft.commandCut
-                || AdminCommands.obstacle(command, draft.map) != null);
+                || AdminCommands.obstacle(command, context.view()) != null
+                || (command.kind() == AdminCommand.Kind.ACCEPT_LOSS
+                    && (commands.size() > 1 || !loss.isCertain())));
     Clocks clocks = Clocks.read(draft.map, heartbeats);
     // Its sender repeats it, by when a new leader will have heard the clocks.
     commands
@@ -77,6 +82,7 @@ final class CommandRunner implements Policy {
           draft.removedDatasets.add(id);
           draft.map.tiling(id).shapes().forEach(shape -> draft.removedTiles.add(shape.tile()));
         }
+        case ACCEPT_LOSS -> loss.accept(draft, placement);
         case DRAIN, CANCEL_DRAIN -> {
           // One at a time, since each was checked against the nodes that were staying before it.
           NodeInfo node = placement.info(new NodeId(command.name()));

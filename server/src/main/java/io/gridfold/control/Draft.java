@@ -4,6 +4,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.Gaps;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.StreamInfo;
@@ -33,6 +34,7 @@ final class Draft {
   long commandCut;
   String pressure;
   int featureLevel;
+  Gaps gaps;
 
   private final Map<Integer, Tile> tiles = new TreeMap<>();
   private int nextTile;
@@ -49,6 +51,7 @@ final class Draft {
     commandCut = header.commandCut();
     pressure = header.pressure();
     featureLevel = header.featureLevel();
+    gaps = header.gaps();
     nextTile = header.nextIds().tile();
     nextStream = header.nextIds().stream();
     nextDataset = header.nextIds().dataset();
@@ -125,7 +128,8 @@ final class Draft {
             catalog ? cut : map.header().catalogCut(),
             commandCut,
             pressure,
-            featureLevel);
+            featureLevel,
+            gaps);
     if (header.equals(map.header())
         && nodes.isEmpty()
         && removedNodes.isEmpty()

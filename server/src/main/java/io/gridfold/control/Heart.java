@@ -30,8 +30,9 @@ public final class Heart {
   private final Context context;
   private final Relays relays;
   private final Tiles tiles;
+  private final IntakeReplica intake;
   private final TrafficSampler sampler;
-  private final BooleanSupplier othersCaughtUp;
+  private final BooleanSupplier ledgerCaughtUp;
   private final Map<NodeId, Heartbeat> toPassOn = new LinkedHashMap<>();
   private final Pacer beater;
   private final Pacer passer;
@@ -48,22 +49,22 @@ public final class Heart {
   private boolean caughtUp;
   private boolean aside;
 
-  /**
-   * {@code othersCaughtUp} says whether this node's shares of the ledger and the buffer are whole.
-   */
+  /** {@code ledgerCaughtUp} says whether this node's share of the ledger is whole. */
   public Heart(
       Context context,
       Relays relays,
       Tiles tiles,
+      IntakeReplica intake,
       TrafficSampler sampler,
       DiskReserve reserve,
-      BooleanSupplier othersCaughtUp,
+      BooleanSupplier ledgerCaughtUp,
       BooleanSupplier raftIsBusy) {
     this.context = context;
     this.relays = relays;
     this.tiles = tiles;
+    this.intake = intake;
     this.sampler = sampler;
-    this.othersCaughtUp = othersCaughtUp;
+    this.ledgerCaughtUp = ledgerCaughtUp;
     beater = new Pacer(context.loop(), () -> periodNanos(context), this::beat);
     passer = new Pacer(context.loop(), () -> PASS_ON_NANOS, this::passOn);
     this.reserve = reserve;
@@ -160,7 +161,7 @@ public final class Heart {
 
   private Heartbeat next(@Nullable Loads loads, List<TrafficSampler.Sample> samples) {
     Holdings holdings = Holdings.of(context, tiles);
-    boolean whole = othersCaughtUp.getAsBoolean();
+    boolean whole = intake.isWhole() && ledgerCaughtUp.getAsBoolean();
     caughtUp = caughtUp || (holdings.caughtUp() && whole);
     return new Heartbeat(
         context.self(),
@@ -169,6 +170,7 @@ public final class Heart {
         context.view().cut(),
         caughtUp,
         whole,
+        intake.lacked(),
         holdings,
         reserve.freeBytes(),
         context.env().wallClock().millis(),

@@ -2,6 +2,7 @@ package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.TrafficSampler;
+import io.gridfold.ledger.ChunkRun;
 import io.gridfold.tile.Holdings;
 import io.gridfold.tile.Loads;
 import java.util.List;
@@ -11,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * A node's news for the leader.
  *
  * @param cut the cut whose map the holdings refer to
- * @param whole whether it now holds all its share of the ledger and of the buffer
+ * @param whole whether it now holds all its share of the ledger and of the buffer, but for chunks
+ *     that no running node has
+ * @param lackedChunks those of its share of the buffer that it does not have
  * @param loads sent about once a second, and null between
  * @param featureLevel the highest that its release understands
  * @param warnings what only the node itself can know
@@ -24,6 +27,7 @@ public record Heartbeat(
     long cut,
     boolean ready,
     boolean whole,
+    List<ChunkRun> lackedChunks,
     Holdings holdings,
     long freeBytes,
     long wallMillis,

@@ -183,7 +183,7 @@ final class LastHeartbeats {
         && context.map().isUp(node)
         && silentNanos(node) < context.tuning().downNanos() / 2
         && beat.cut() >= sinceCut
-        && beat.holdings().durableThrough(tile.id()) >= context.view().trim()
+        && beat.holdings().durableThrough(tile.id()) >= context.map().header().trimOf(tile.id())
         && !known(node).lacking.contains(tile.id());
   }
 

@@ -3,14 +3,17 @@ package io.gridfold.control;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.ClusterStatus.NodeStatus;
 import io.gridfold.api.ClusterStatus.TileStatus;
+import io.gridfold.api.LostReadings;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Feature;
+import io.gridfold.ledger.Losses;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.TileHold;
 import io.gridfold.ledger.Voters;
 import io.gridfold.reading.Box;
 import io.gridfold.tile.Holdings;
@@ -147,17 +150,11 @@ final class StatusBuilder {
 
   private TileStatus tile(Tile tile) {
     Box box = tile.box();
-    var bbox =
-        List.of(
-            box.lonFromE7() / 1e7,
-            box.latFromE7() / 1e7,
-            (box.lonUntilE7() - 1) / 1e7,
-            (box.latUntilE7() - 1) / 1e7);
     String dataset = map.datasetOf(tile).name();
     return new TileStatus(
         tile.id(),
         dataset,
-        bbox,
+        box.degrees(),
         box.fromMillis(),
         box.untilMillis() == Box.FOREVER ? null : box.untilMillis(),
         heartbeats.activity(tile).load().rows(),
@@ -168,6 +165,7 @@ final class StatusBuilder {
 
   private List<NodeId> healthy(Tile tile) {
     return tile.replicas().stream()
+        .filter(_ -> !map.gaps().lacksReadings(tile.id()))
         .filter(node -> heartbeats.held(node, tile) && heartbeats.hasChecked(node, tile.id()))
         .toList();
   }
@@ -177,7 +175,7 @@ final class StatusBuilder {
   }
 
   private List<String> warnings(List<Tile> tiles) {
-    var warnings = new ArrayList<String>();
+    var warnings = new ArrayList<>(gaps());
     int copies = Placement.copies(map);
     if (!map.header().pressure().isEmpty()) {
       warnings.add("Writes are refused: " + map.header().pressure() + ".");
@@ -236,6 +234,29 @@ final class StatusBuilder {
     warnings.addAll(TokenLists.warnings(map, heartbeats));
     warnings.addAll(Retention.warnings(map, heartbeats));
     warnings.addAll(Clocks.warnings(map, heartbeats));
+    return warnings;
+  }
+
+  private List<String> gaps() {
+    var warnings = new ArrayList<String>();
+    LostReadings lost = new Losses(context.view()).describe();
+    lost.parts().stream()
+        .limit(10)
+        .forEach(part -> warnings.add("On no running node: " + part.text()));
+    if (!lost.parts().isEmpty()) {
+      warnings.add(
+          "Requests that need those readings are refused. Start %s on the folders that they had, or run: gridfold accept-loss"
+              .formatted(
+                  lost.nodes().isEmpty()
+                      ? "the nodes"
+                      : "the nodes " + String.join(", ", lost.nodes())));
+    }
+    long thin =
+        map.gaps().holds().stream().filter(hold -> hold.cause() == TileHold.Cause.THIN).count();
+    if (thin > 0) {
+      warnings.add(
+          "Writes to " + thin + " of the tiles are refused until those have two copies again.");
+    }
     return warnings;
   }
 

@@ -1,11 +1,14 @@
 package io.gridfold.control;
 
 import io.gridfold.api.ClusterStatus;
+import io.gridfold.api.LostReadings;
 import io.gridfold.control.ControlMessage.AskStatus;
 import io.gridfold.control.ControlMessage.TellStatus;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Losses;
+import io.gridfold.ledger.Refusals;
 import io.gridfold.peer.Peers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +46,13 @@ public final class StatusDesk {
 
   public void checkStop(NodeId node, CompletableFuture<List<String>> obstacles) {
     new StopCheck(context, node, obstacles).start();
+  }
+
+  public void describeLoss(CompletableFuture<LostReadings> done) {
+    context
+        .loop()
+        .schedule(Tuning.REQUEST_NANOS, () -> done.completeExceptionally(Refusals.noMajority()));
+    context.freshness().fresh(_ -> done.complete(new Losses(context.view()).describe()));
   }
 
   /** A leader that has been replaced may not know it, so the status needs a fresh cut. */

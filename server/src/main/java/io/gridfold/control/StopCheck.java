@@ -108,7 +108,8 @@ final class StopCheck {
           "%d of %d tiles would not have two checked copies."
               .formatted(thin, map.tiles().size() - map.plannedTiles().size()));
     }
-    if (!map.streams().stream().allMatch(stream -> hasTwoCopies(stream.replicas(), _ -> true))) {
+    if (!map.gaps().missing().isEmpty()
+        || !map.streams().stream().allMatch(stream -> hasTwoCopies(stream.replicas(), _ -> true))) {
       obstacles.add("Some of the intake buffer would not have two copies.");
     }
     return obstacles;

@@ -3,18 +3,27 @@ package io.gridfold.control;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.CutLog;
+import io.gridfold.ledger.Gaps;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.TileHold;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Trims the buffer up to a cut that every touched tile holds in files, on all the replicas that are
- * waited for and on two at least. It also refuses writes while the buffer is full, or {@link
- * FullDisks} says so.
+ * waited for and on two at least. It passes over a tile that cannot be saved, which gets a {@link
+ * TileHold}. It also refuses writes while the buffer is full, or {@link FullDisks} says so.
  */
 final class Trimmer implements Policy {
+  /** A tile with one copy may fill this much of the buffer. The rest is for the others. */
+  private static final double THIN_FILL = 0.75;
+
+  private static final long NOT_HELD_TWICE = -1;
+
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final LongConsumer trimsCounter;
@@ -32,12 +41,16 @@ final class Trimmer implements Policy {
 
   @Override
   public void plan(Draft draft) {
+    double fill = context.bufferFill();
+    boolean roomy = fill < 0.5 && !takesHalfOfSomeRoom();
+    draft.gaps = gaps(draft, fill, roomy);
     var touched =
         draft.map.tiles().stream()
             .filter(tile -> context.cuts().lastTouch(tile.id()) > draft.trim)
+            .filter(tile ->
+                !(draft.gaps.hold(tile.id()) instanceof TileHold hold && hold.refusesWrites()))
             .toList();
     List<CutLog.Cut> retained = context.cuts().after(draft.trim);
-    double fill = context.bufferFill();
     String disks = new FullDisks(context, heartbeats, draft).relieve(touched);
     if (!disks.isEmpty() && draft.map.header().pressure().isEmpty()) {
       // Chunks that wait for those disks would leave their writes in doubt.
@@ -51,7 +64,7 @@ final class Trimmer implements Policy {
         || context.nowNanos() - trimmedAtNanos < context.tuning().checkpointNanos() / 16) {
       return;
     }
-    boolean patient = fill < 0.5 && disks.isEmpty() && !takesHalfOfSomeRoom();
+    boolean patient = roomy && disks.isEmpty();
     long through = retained.getLast().number();
     for (Tile tile : touched) {
       through = Math.min(through, safeThrough(tile, patient));
@@ -61,6 +74,48 @@ final class Trimmer implements Policy {
       trimmedAtNanos = context.nowNanos();
       trimsCounter.accept(1);
     }
+  }
+
+  private Gaps gaps(Draft draft, double fill, boolean patient) {
+    Gaps before = draft.gaps;
+    var finder = new GapFinder(context, heartbeats);
+    var holds = new ArrayList<TileHold>();
+    for (Tile tile : draft.map.tiles()) {
+      if (!tile.isPlanned() && hold(tile, finder, fill, patient) instanceof TileHold hold) {
+        holds.add(hold);
+      }
+    }
+    holds.sort(Comparator.comparingInt(TileHold::tile));
+    var accepted = before.accepted().stream().filter(this::isStillNeeded).toList();
+    return before.equals(new Gaps(before.changedAt(), finder.missing, holds, accepted))
+        ? before
+        : new Gaps(draft.cut, finder.missing, holds, accepted);
+  }
+
+  private @Nullable TileHold hold(Tile tile, GapFinder finder, double fill, boolean patient) {
+    TileHold before = context.map().gaps().hold(tile.id());
+    long lastTouch = context.cuts().lastTouch(tile.id());
+    boolean touched = lastTouch > context.map().header().trimOf(tile.id());
+    boolean thin =
+        touched
+            && (fill > THIN_FILL || (before != null && before.cause() == TileHold.Cause.THIN))
+            && safeThrough(tile, false) == NOT_HELD_TWICE;
+    long neededCut =
+        Math.max(finder.lastNeed(tile), before != null && touched ? context.view().trim() : 0);
+    if (!thin
+        && !finder.isGone(tile)
+        && (neededCut == 0 || safeThrough(tile, patient) >= neededCut)) {
+      return null;
+    }
+    return finder.isHeard(tile, 0) ? finder.judge(tile, thin) : before;
+  }
+
+  private boolean isStillNeeded(Gaps.Acceptance acceptance) {
+    return acceptance.tiles().stream()
+        .map(TileHold::tile)
+        .anyMatch(tile ->
+            context.map().tile(tile) != null
+                && context.cuts().trimmedTouch(tile) < acceptance.cut());
   }
 
   /**
@@ -102,7 +157,7 @@ final class Trimmer implements Policy {
         return Math.min(through, durableThrough(held.get(best - 1), tile));
       }
     }
-    return 0;
+    return NOT_HELD_TWICE;
   }
 
   /** Such a node needs a copy, which it cannot take until room is made. */
@@ -117,7 +172,8 @@ final class Trimmer implements Policy {
         ? Math.max(
             beat.cut() >= tile.placedAt()
                 ? beat.holdings().durableThrough(tile.id())
-                : beat.holdings().durableThrough(),
+                : Math.min(
+                    beat.holdings().durableThrough(), beat.holdings().durableThrough(tile.id())),
             tile.bornAt() - 1)
         : 0;
   }

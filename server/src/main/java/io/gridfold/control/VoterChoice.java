@@ -116,7 +116,8 @@ final class VoterChoice {
    */
   private boolean isAllHeldTwice() {
     ClusterMap map = context.map();
-    return map.streams().stream().allMatch(stream -> isTwice(stream.replicas(), this::isWhole))
+    return map.gaps().missing().isEmpty()
+        && map.streams().stream().allMatch(stream -> isTwice(stream.replicas(), this::isWhole))
         && map.tiles().stream()
             .filter(tile -> !tile.isPlanned())
             .allMatch(tile -> isTwice(tile.replicas(), node -> heartbeats.holds(node, tile)));

@@ -3,6 +3,7 @@ package io.gridfold.http;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.gridfold.api.Changes;
+import io.gridfold.api.LostReadings;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
-/** The endpoints that create, change or delete a dataset, or change a node's state. */
+/**
+ * The endpoints that create, change or delete a dataset, change a node's state, or accept a loss.
+ */
 record AdminEndpoints(Service service) {
   private static final int BODY_BYTES = 4096;
   private static final Duration LONGEST_DRILL = Duration.ofHours(1);
@@ -77,7 +80,7 @@ record AdminEndpoints(Service service) {
   }
 
   /** If the change lacks its admin cut, the refusal shows the request to send. */
-  private CompletableFuture<Long> showingHow(CompletableFuture<Long> change, String curlArguments) {
+  private <T> CompletableFuture<T> showingHow(CompletableFuture<T> change, String curlArguments) {
     return change.exceptionallyCompose(failure ->
         CompletableFuture.failedFuture(
             failure instanceof Refusal refusal
@@ -106,6 +109,21 @@ record AdminEndpoints(Service service) {
         exchange, "cancel the drain of node " + quote(node), changes(exchange).cancelDrain(node));
   }
 
+  void acceptLoss(Exchange exchange, Parameters parameters) {
+    String id = parameters.require("id");
+    if (!id.matches("[0-9]{1,18}")) {
+      throw HttpError.badRequest(
+          "id must be the number that GET /v1/loss gave, but is " + quote(id));
+    }
+    CompletableFuture<LostReadings> change = changes(exchange).acceptLoss(Long.parseLong(id));
+    endWith(exchange, change);
+    CompletableFuture<LostReadings> shown =
+        showingHow(change, "-X POST $URL/v1/loss/accept?id=" + id);
+    exchange.await(
+        logged(exchange, "accept loss " + id, "at cut ", shown.thenApply(LostReadings::cut)),
+        _ -> exchange.replyJson(Json.MAPPER.writeValueAsBytes(shown.resultNow())));
+  }
+
   void pauseMerging(Exchange exchange, Parameters parameters) {
     String stage = parameters.oneOf("stage", "slice", "fold");
     Duration pause = Duration.ofMillis(QueryTimes.duration("for", parameters.require("for")));
@@ -130,15 +148,19 @@ record AdminEndpoints(Service service) {
 
   private void replyCut(
       Exchange exchange, String deed, CompletableFuture<Long> change, String curlArguments) {
-    // After a refusal its client may send a later command, so this one must not be sent again.
+    endWith(exchange, change);
+    exchange.await(
+        logged(exchange, deed, "at cut ", showingHow(change, curlArguments)),
+        cut -> exchange.replyJson(Json.object(out -> out.writeNumberProperty("cut", cut))));
+  }
+
+  /** After a refusal its client may send a later command, so this one must not be sent again. */
+  private static void endWith(Exchange exchange, CompletableFuture<?> change) {
     exchange.onEnd(() -> {
       if (exchange.hasReplied()) {
         change.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, "it was broken off"));
       }
     });
-    exchange.await(
-        logged(exchange, deed, "at cut ", showingHow(change, curlArguments)),
-        cut -> exchange.replyJson(Json.object(out -> out.writeNumberProperty("cut", cut))));
   }
 
   /** Logs a change that was made or may have been, even if its client has gone. */

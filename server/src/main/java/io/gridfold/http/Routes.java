@@ -66,6 +66,8 @@ final class Routes {
             .forNarrowedToo(),
         new Route(GET, "/v1/status", READ, NONE, (e, _) -> status.status(e)),
         new Route(GET, "/v1/nodes/{name}/may-stop", READ, NONE, status::mayStop),
+        new Route(GET, "/v1/loss", READ, NONE, (e, _) -> status.loss(e)),
+        new Route(POST, "/v1/loss/accept", ADMIN, List.of("id"), admin::acceptLoss),
         new Route(PUT, DATASET, ADMIN, List.of("retention"), admin::create),
         new Route(PUT, DATASET + "/retention", ADMIN, NONE, admin::setRetention).readingBody(),
         new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),

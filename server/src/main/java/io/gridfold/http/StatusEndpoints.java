@@ -58,6 +58,10 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
             exchange.replyJson(Json.MAPPER.writeValueAsBytes(new Verdict(found.isEmpty(), found))));
   }
 
+  void loss(Exchange exchange) {
+    exchange.await(service.loss(), lost -> exchange.replyJson(Json.MAPPER.writeValueAsBytes(lost)));
+  }
+
   void datasets(Exchange exchange) {
     exchange.await(
         service.datasets(),

@@ -1,6 +1,7 @@
 package io.gridfold.intake;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.gridfold.reading.RowsCodec;
 import java.util.List;
 
 /** One or more whole requests. */
@@ -19,6 +20,10 @@ public record Chunk(@JsonProperty("parts") List<Part> parts) {
    */
   long slownessNanos() {
     return 60L * bytes();
+  }
+
+  int rows() {
+    return parts.stream().mapToInt(part -> RowsCodec.count(part.rows)).sum();
   }
 
   public int bytes() {

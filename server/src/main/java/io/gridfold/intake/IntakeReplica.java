@@ -7,10 +7,12 @@ import io.gridfold.intake.IntakeMessage.FetchChunks;
 import io.gridfold.intake.IntakeMessage.FetchedChunks;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
 import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.ChunkRun;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.peer.BulkCalls;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
@@ -26,6 +28,7 @@ public final class IntakeReplica {
   public static final long NOTICE_NANOS = CHECK_NANOS * 5 / 2;
 
   private static final int FETCH_CHUNKS = 256;
+  private static final int REPORTED_RUNS = 1_024;
 
   /** How far one stream has been checked. */
   private static final class Check {
@@ -34,6 +37,7 @@ public final class IntakeReplica {
     /** The stream's length at the previous check; newer chunks may still be on their way. */
     long dueBelow;
 
+    List<ChunkRun> lacked = List.of();
     boolean fetching;
     int attempts;
   }
@@ -64,14 +68,22 @@ public final class IntakeReplica {
   }
 
   private void tidy() {
-    log.collect(this::isNeeded, whole);
+    log.collect(this::isNeeded, whole && lacked().isEmpty());
     log.persistFound();
     log.scrub();
   }
 
-  /** Whether the last check found every chunk that this node should hold. */
+  /** Whether the last check found every chunk that this node should hold and can get. */
   public boolean isWhole() {
     return whole;
+  }
+
+  /** The chunks that the last check did not find. */
+  public List<ChunkRun> lacked() {
+    return checks.values().stream()
+        .flatMap(check -> check.lacked.stream())
+        .limit(REPORTED_RUNS)
+        .toList();
   }
 
   public void onStore(NodeId writer, StoreChunk store) {
@@ -106,7 +118,9 @@ public final class IntakeReplica {
       return key.stream() >= context.map().header().nextIds().stream();
     }
     var progress = context.cuts().progress(key.stream());
-    return key.index() >= progress.trimmed() && (stream.open() || key.index() < progress.length());
+    return key.index() >= progress.trimmed()
+        ? stream.open() || key.index() < progress.length()
+        : context.cuts().kept(key.stream()).contains(key.index());
   }
 
   private void check() {
@@ -140,10 +154,20 @@ public final class IntakeReplica {
         && log.isDurable(new ChunkKey(stream.id(), check.heldBelow))) {
       check.heldBelow++;
     }
-    var lacking =
-        LongStream.range(check.heldBelow, check.dueBelow)
+    List<ChunkRun> missing = context.map().gaps().missing();
+    List<ChunkKey> unsaved =
+        LongStream.concat(
+                context.cuts().kept(stream.id()).stream().mapToLong(Long::longValue),
+                LongStream.range(check.heldBelow, check.dueBelow))
             .mapToObj(index -> new ChunkKey(stream.id(), index))
-            .filter(key -> !log.has(key))
+            .filter(key -> !log.isDurable(key))
+            .toList();
+    check.lacked =
+        ChunkRun.of(
+            stream.id(), unsaved.stream().filter(key -> !log.has(key)).mapToLong(ChunkKey::index));
+    var lacking =
+        unsaved.stream()
+            .filter(key -> !log.has(key) && !ChunkRun.anyHas(missing, key))
             .limit(FETCH_CHUNKS)
             .toList();
     var others = stream.replicas().stream().filter(node -> !node.equals(context.self())).toList();
@@ -178,6 +202,6 @@ public final class IntakeReplica {
                         }));
           });
     }
-    return check.heldBelow >= check.dueBelow;
+    return unsaved.stream().allMatch(key -> ChunkRun.anyHas(missing, key));
   }
 }

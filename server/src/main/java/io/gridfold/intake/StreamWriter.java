@@ -145,6 +145,7 @@ final class StreamWriter {
             new ChunkRef(
                 new ChunkKey(stream.id(), nextIndex),
                 chunk.bytes(),
+                chunk.rows(),
                 TileSet.of(tiles),
                 unknownFromTile),
             chunk,

@@ -227,8 +227,12 @@ final class TileProgress {
     return !holder.leftBehind;
   }
 
-  /** No query waits for a tile that is only planned. */
+  /** No query waits for a tile that is only planned, or lacks readings. */
   private @Nullable Tile serving(int id) {
-    return context.map().tile(id) instanceof Tile tile && !tile.isPlanned() ? tile : null;
+    return context.map().tile(id) instanceof Tile tile
+            && !tile.isPlanned()
+            && !context.map().gaps().lacksReadings(id)
+        ? tile
+        : null;
   }
 }

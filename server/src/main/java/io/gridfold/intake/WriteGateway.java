@@ -11,6 +11,7 @@ import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Refusals;
+import io.gridfold.ledger.TileHold;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Rows;
 import java.time.InstantSource;
@@ -182,7 +183,23 @@ public final class WriteGateway {
         .offload(
             executor,
             () -> Batch.of(dataset, writes, tiling, nextTile, onBeat),
-            dispatcher::dispatch);
+            this::dispatch);
+  }
+
+  /** The buffer would have to keep whatever touches a tile that cannot be saved. */
+  private void dispatch(Batch batch) {
+    for (TileHold hold : context.map().gaps().holds()) {
+      if (hold.refusesWrites() && batch.tiles().contains(hold.tile())) {
+        for (Write write : batch.writes()) {
+          refuse(
+              write,
+              write.mayBeAdded() ? Reason.UNAVAILABLE : Reason.OVERLOADED,
+              Refusals.held(hold));
+        }
+        return;
+      }
+    }
+    dispatcher.dispatch(batch);
   }
 
   /** Only a write that no batch may have added can be said to have stored nothing. */

@@ -1,6 +1,7 @@
 package io.gridfold.ledger;
 
 import io.gridfold.api.Changes;
+import io.gridfold.api.LostReadings;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.env.NodeId;
@@ -70,8 +71,9 @@ public final class AdminCommands {
     context.view().onAdvance(this::onAdvance);
   }
 
-  /** Why a command cannot run on this map, or null if it can. */
-  public static @Nullable Refusal obstacle(AdminCommand command, ClusterMap map) {
+  /** Why a command cannot run at this view's cut, or null if it can. */
+  public static @Nullable Refusal obstacle(AdminCommand command, LedgerView view) {
+    ClusterMap map = view.map();
     return switch (command.kind()) {
       case CREATE ->
           map.dataset(command.name()) == null && map.datasets().size() >= Dataset.MAX_COUNT
@@ -84,6 +86,7 @@ public final class AdminCommands {
       case RETAIN, DELETE ->
           map.dataset(command.name()) == null ? Refusals.noDataset(command.name()) : null;
       case DRAIN, CANCEL_DRAIN -> drainObstacle(command, map);
+      case ACCEPT_LOSS -> new Losses(view).obstacle(Long.parseLong(command.name()));
     };
   }
 
@@ -178,13 +181,32 @@ public final class AdminCommands {
         });
   }
 
+  /** Runs an acceptance, and ends the future with what it gave up. */
+  public void acceptLoss(long id, long seenAdminCut, CompletableFuture<LostReadings> done) {
+    var run = new CompletableFuture<Long>();
+    var described = new CompletableFuture<LostReadings>();
+    // No later than the command's own round. If that finds the id current, so does this.
+    context.freshness().fresh(_ -> described.complete(new Losses(context.view()).describe()));
+    run(AdminCommand.Kind.ACCEPT_LOSS, Long.toString(id), 0, seenAdminCut, run);
+    context
+        .loop()
+        .after(
+            run,
+            cut -> {
+              LostReadings lost = described.resultNow();
+              done.complete(new LostReadings(id, cut, lost.nodes(), lost.parts()));
+            },
+            done::completeExceptionally);
+    context.loop().after(done, _ -> {}, run::completeExceptionally);
+  }
+
   /**
    * Such a command must name an admin cut that has been, since nothing else tells one that was just
    * sent from one that lay for a day at a frozen machine.
    */
   private boolean dropsReadings(AdminCommand.Kind kind, String name, long retentionMillis) {
     return switch (kind) {
-      case DELETE -> true;
+      case DELETE, ACCEPT_LOSS -> true;
       case RETAIN ->
           retentionMillis > 0
               && context.map().dataset(name) instanceof Dataset dataset
@@ -327,6 +349,7 @@ public final class AdminCommands {
               || change.datasets().stream().anyMatch(dataset -> dataset.name().equals(name));
       case DRAIN, CANCEL_DRAIN ->
           change.nodes().stream().anyMatch(node -> node.id().name().equals(name));
+      case ACCEPT_LOSS -> change.header().gaps().changedAt() == change.cut();
     };
   }
 
@@ -337,6 +360,7 @@ public final class AdminCommands {
       case CREATE -> dataset != null;
       case RETAIN -> dataset != null && dataset.retentionMillis() == one.command.retentionMillis();
       case DELETE -> dataset == null;
+      case ACCEPT_LOSS -> new Losses(context.view()).tiles().isEmpty();
       case DRAIN, CANCEL_DRAIN ->
           map.node(new NodeId(one.command.name())) instanceof NodeInfo node
               && (node.drain() != NodeInfo.Drain.NONE)
@@ -350,7 +374,7 @@ public final class AdminCommands {
   }
 
   private boolean refuseIfBlocked(Pending one) {
-    Refusal refusal = obstacle(one.command, context.map());
+    Refusal refusal = obstacle(one.command, context.view());
     if (refusal == null || (lastCut < one.voidsFromCut && idle(one.command.seenCut()) != null)) {
       return false;
     }
@@ -371,7 +395,7 @@ public final class AdminCommands {
             new AdminCommand(
                 AdminCommand.Kind.CANCEL_DRAIN, node.id().name(), 0, List.of(), seenCut))
         .findFirst()
-        .filter(command -> obstacle(command, context.map()) == null)
+        .filter(command -> obstacle(command, context.view()) == null)
         .orElse(null);
   }
 
@@ -386,7 +410,7 @@ public final class AdminCommands {
   /** Its cut is confirmed first, so that the entry of any later command comes after that cut. */
   private void send(Pending one) {
     AdminCommand command =
-        obstacle(one.command, context.map()) != null
+        obstacle(one.command, context.view()) != null
                 && idle(one.command.seenCut()) instanceof AdminCommand standIn
             ? standIn
             : one.command;

@@ -3,6 +3,7 @@ package io.gridfold.ledger;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * An edit of the cluster map: records to put and to remove. It takes effect only as the very entry
@@ -35,8 +36,20 @@ public record Change(
       @JsonProperty("catalogCut") long catalogCut,
       @JsonProperty("wishCut") long commandCut,
       @JsonProperty("pressure") String pressure,
-      @JsonProperty("featureLevel") int featureLevel) {
-    static final Header NONE = new Header(0, Voters.NONE, new NextIds(1, 1, 1), 0, 0, 0, "", 0);
+      @JsonProperty("featureLevel") int featureLevel,
+      @JsonProperty("gaps") Gaps gaps) {
+    static final Header NONE =
+        new Header(0, Voters.NONE, new NextIds(1, 1, 1), 0, 0, 0, "", 0, Gaps.NONE);
+
+    /** Releases before 0.5.0 stored no gaps. */
+    public Header {
+      gaps = Objects.requireNonNullElse(gaps, Gaps.NONE);
+    }
+
+    /** The cut after which the buffer has every chunk that touched the tile. */
+    public long trimOf(int tile) {
+      return gaps.hold(tile) instanceof TileHold hold ? hold.trim() : trim;
+    }
   }
 
   /** The lowest ids that have never been used. */

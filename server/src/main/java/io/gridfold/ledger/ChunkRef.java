@@ -11,6 +11,7 @@ import java.util.BitSet;
 public record ChunkRef(
     @JsonProperty("key") ChunkKey key,
     @JsonProperty("bytes") int bytes,
+    @JsonProperty("rows") int rows,
     @JsonProperty("tiles") TileSet tiles,
     @JsonProperty("unknownFromTile") int unknownFromTile) {
   /** Counts every tile that was made since the rows were routed as touched. */
@@ -21,6 +22,6 @@ public record ChunkRef(
     var ids = new BitSet();
     tiles.addTo(ids);
     ids.set(unknownFromTile, nextTile);
-    return new ChunkRef(key, bytes, TileSet.of(ids), nextTile);
+    return new ChunkRef(key, bytes, rows, TileSet.of(ids), nextTile);
   }
 }

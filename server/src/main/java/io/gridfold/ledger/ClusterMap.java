@@ -37,6 +37,10 @@ public final class ClusterMap {
     return header;
   }
 
+  public Gaps gaps() {
+    return header.gaps();
+  }
+
   /** Whether every node understands the feature, so that it may be used. This never goes back. */
   public boolean has(Feature feature) {
     return header.featureLevel() >= feature.level;

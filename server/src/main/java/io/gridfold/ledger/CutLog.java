@@ -8,16 +8,27 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import org.agrona.collections.Long2LongHashMap;
 
-/** The cuts since the trim point, and what they add up to for each stream and tile. */
+/**
+ * The cuts since the trim point, the earlier chunks that some {@link TileHold} keeps, and what they
+ * add up to for each stream and tile.
+ */
 public final class CutLog {
   /** The chunks that one cut added. */
   public record Cut(
-      @JsonProperty("number") long number, @JsonProperty("chunks") List<ChunkRef> chunks) {}
+      @JsonProperty("number") long number,
+      @JsonProperty("at") long atMillis,
+      @JsonProperty("chunks") List<ChunkRef> chunks) {}
 
-  /** A stream's chunks from {@code trimmed} up to {@code length} are in the buffer. */
+  /**
+   * A stream's chunks from {@code trimmed} up to {@code length} are in the buffer, and those that
+   * are kept.
+   */
   public record Progress(
       @JsonProperty("stream") int stream,
       @JsonProperty("trimmed") long trimmed,
@@ -35,6 +46,7 @@ public final class CutLog {
 
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<Integer, Progress> progress = new TreeMap<>();
+  private final Map<Integer, SortedSet<Long>> kept = new HashMap<>();
   private final Long2LongHashMap lastTouch = new Long2LongHashMap(-1);
   private final Long2LongHashMap trimmedTouch = new Long2LongHashMap(-1);
   private final Long2LongHashMap streamBytes = new Long2LongHashMap(0);
@@ -45,6 +57,10 @@ public final class CutLog {
     cuts.addAll(image.cuts);
     cuts.forEach(cut -> cut.chunks.forEach(chunk -> count(chunk, 1)));
     image.streams.forEach(stream -> progress.put(stream.stream, stream));
+    cuts.stream()
+        .flatMap(cut -> cut.chunks.stream().map(ChunkRef::key))
+        .filter(key -> key.index() < progress(key.stream()).trimmed)
+        .forEach(this::keep);
     for (Touch touch : image.tiles) {
       lastTouch.put(touch.tile, touch.last);
       trimmedTouch.put(touch.tile, touch.trimmed);
@@ -55,13 +71,18 @@ public final class CutLog {
   public List<Cut> after(long cut) {
     int at =
         Collections.binarySearch(
-            cuts, new Cut(cut, List.of()), Comparator.comparingLong(Cut::number));
+            cuts, new Cut(cut, 0, List.of()), Comparator.comparingLong(Cut::number));
     return cuts.subList(at >= 0 ? at + 1 : -at - 1, cuts.size());
   }
 
   public Progress progress(int stream) {
     Progress known = progress.get(stream);
     return known != null ? known : new Progress(stream, 0, 0);
+  }
+
+  /** The indexes of a stream's chunks that a trim has passed over. */
+  public SortedSet<Long> kept(int stream) {
+    return kept.getOrDefault(stream, Collections.emptySortedSet());
   }
 
   /** The last cut that touched the tile, or 0. */
@@ -91,9 +112,9 @@ public final class CutLog {
   }
 
   /** Takes the chunks that come next in open streams, and ignores the rest. */
-  void append(long number, List<ChunkRef> reported, ClusterMap map) {
-    var accepted = new ArrayList<ChunkRef>(reported.size());
-    for (ChunkRef report : reported) {
+  void append(long number, Entry entry, ClusterMap map) {
+    var accepted = new ArrayList<ChunkRef>(entry.chunks().size());
+    for (ChunkRef report : entry.chunks()) {
       StreamInfo stream = map.stream(report.key().stream());
       Progress before = progress(report.key().stream());
       if (stream != null && stream.open() && report.key().index() == before.length) {
@@ -105,12 +126,12 @@ public final class CutLog {
       }
     }
     if (!accepted.isEmpty()) {
-      cuts.add(new Cut(number, List.copyOf(accepted)));
-      touch(lastTouch, cuts.getLast());
+      cuts.add(new Cut(number, entry.atMillis(), List.copyOf(accepted)));
+      forEachTile(cuts.getLast(), tile -> lastTouch.replace(tile, number));
     }
   }
 
-  void apply(Change change) {
+  void apply(Change change, Change.Header before) {
     for (Tile tile : change.tiles()) {
       lastTouch.putIfAbsent(tile.id(), 0);
       trimmedTouch.putIfAbsent(tile.id(), 0);
@@ -119,26 +140,67 @@ public final class CutLog {
       lastTouch.remove(tile);
       trimmedTouch.remove(tile);
     }
-    List<Cut> trimmed = cuts.subList(0, cuts.size() - after(change.header().trim()).size());
-    for (Cut cut : trimmed) {
-      for (ChunkRef chunk : cut.chunks) {
-        int stream = chunk.key().stream();
-        progress.put(
-            stream, new Progress(stream, chunk.key().index() + 1, progress(stream).length));
+    Change.Header header = change.header();
+    int from =
+        header.gaps().holds().equals(before.gaps().holds())
+            ? cuts.size() - after(before.trim()).size()
+            : 0;
+    List<Cut> passed = cuts.subList(from, cuts.size() - after(header.trim()).size());
+    passed.replaceAll(cut -> trim(cut, header));
+    passed.removeIf(cut -> cut.chunks.isEmpty());
+  }
+
+  /** Lets go of a cut's chunks, and returns it with those that are kept. */
+  private Cut trim(Cut cut, Change.Header header) {
+    forEachTile(
+        cut,
+        tile -> {
+          if (cut.number <= header.trimOf(tile)) {
+            trimmedTouch.replace(
+                tile, Math.max(trimmedTouch(tile), header.gaps().countsAt(tile, cut.number)));
+          }
+        });
+    var left = new ArrayList<ChunkRef>(0);
+    for (ChunkRef chunk : cut.chunks) {
+      ChunkKey key = chunk.key();
+      Progress before = progress(key.stream());
+      progress.put(
+          key.stream(),
+          new Progress(key.stream(), Math.max(before.trimmed, key.index() + 1), before.length));
+      if (isHeld(cut.number, chunk, header.gaps())) {
+        keep(key);
+        left.add(chunk);
+      } else {
         count(chunk, -1);
+        if (kept.get(key.stream()) instanceof SortedSet<Long> indexes) {
+          indexes.remove(key.index());
+        }
       }
-      touch(trimmedTouch, cut);
     }
-    trimmed.clear();
+    return new Cut(cut.number, cut.atMillis, left);
+  }
+
+  private static boolean isHeld(long cut, ChunkRef chunk, Gaps gaps) {
+    for (TileHold hold : gaps.holds()) {
+      if (cut > hold.trim() && chunk.tiles().contains(hold.tile())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void keep(ChunkKey key) {
+    kept.computeIfAbsent(key.stream(), _ -> new TreeSet<>()).add(key.index());
   }
 
   /** Forgets a closed stream if none of its chunks is left, and says whether it did. */
   boolean forgetIfSpent(StreamInfo stream) {
     Progress left = progress(stream.id());
-    if (stream.open() || left.trimmed < left.length) {
+    if (stream.open() || left.trimmed < left.length || !kept(stream.id()).isEmpty()) {
       return false;
     }
     progress.remove(stream.id());
+    kept.remove(stream.id());
     return true;
   }
 
@@ -159,9 +221,7 @@ public final class CutLog {
     }
   }
 
-  private static void touch(Long2LongHashMap touches, Cut cut) {
-    TileSet.forEachOfAny(
-        cut.chunks.stream().map(ChunkRef::tiles).toList(),
-        tile -> touches.replace(tile, cut.number));
+  private static void forEachTile(Cut cut, IntConsumer action) {
+    TileSet.forEachOfAny(cut.chunks.stream().map(ChunkRef::tiles).toList(), action);
   }
 }

@@ -12,18 +12,26 @@ import org.jspecify.annotations.Nullable;
  * @param writer the leader's process
  * @param after the newest entry that the leader knew. That is the one before this, unless an
  *     earlier proposal was still on its way. Null in entries of releases before 0.5.0
+ * @param atMillis by the leader's clock. It serves only to tell an operator when lost writes came
  */
 public record Entry(
     @JsonProperty("leader") NodeId leader,
     @JsonProperty("writer") long writer,
     @JsonProperty("after") Chain.@Nullable Link after,
+    @JsonProperty("at") long atMillis,
     @JsonProperty("chunks") List<ChunkRef> chunks,
     @JsonProperty("change") @Nullable Change change) {
 
   /** The entry that this node, as leader, proposes next. */
   public static Entry next(Context context, List<ChunkRef> chunks, @Nullable Change change) {
     LedgerView view = context.view();
-    return new Entry(context.self(), view.bootNonce(), view.chain().end(), chunks, change);
+    return new Entry(
+        context.self(),
+        view.bootNonce(),
+        view.chain().end(),
+        context.env().wallClock().millis(),
+        chunks,
+        change);
   }
 
   /** Whether it may come next in a ledger. */

@@ -33,7 +33,7 @@ public sealed interface LeaderMessage extends Message {
    * A change that a client wants. It is void once any command has run after {@code seenCut}, so a
    * delayed copy cannot undo a later one.
    *
-   * @param name of the dataset or the node
+   * @param name of the dataset or the node, or the id of the loss
    * @param places for a creation, where some of the first rows lie
    */
   record AdminCommand(
@@ -48,7 +48,8 @@ public sealed interface LeaderMessage extends Message {
       RETAIN,
       DELETE,
       DRAIN,
-      CANCEL_DRAIN
+      CANCEL_DRAIN,
+      ACCEPT_LOSS
     }
 
     AdminCommand after(long cut) {

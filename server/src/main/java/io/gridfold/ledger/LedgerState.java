@@ -60,11 +60,12 @@ final class LedgerState {
             ? chain.followedBy(bytes, entry.writer())
             : new Chain(cut, 0, List.of());
     leader = entry.leader();
-    cuts.append(cut, entry.chunks(), map);
+    cuts.append(cut, entry, map);
     Change change = entry.change();
     if (change != null && change.cut() == cut) {
+      Change.Header before = map.header();
       map.apply(change);
-      cuts.apply(change);
+      cuts.apply(change, before);
       map.removeStreams(cuts::forgetIfSpent);
     }
     return entry;

@@ -11,6 +11,15 @@ public final class Refusals {
     return new Refusal(Reason.NOT_FOUND, "there is no dataset named " + name);
   }
 
+  /** Why a tile that is held refuses writes, and perhaps queries. */
+  public static String held(TileHold hold) {
+    return hold.lacksReadings()
+        ? "no running node has some acknowledged readings of tile "
+            + hold.tile()
+            + "; the status names them, and says what to do"
+        : "tile " + hold.tile() + " takes no writes until it has two copies again; see the status";
+  }
+
   public static Refusal noMajority() {
     return new Refusal(
         Reason.UNAVAILABLE, "this node cannot reach a majority of the ledger's members");

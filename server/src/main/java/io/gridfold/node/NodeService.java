@@ -3,6 +3,7 @@ package io.gridfold.node;
 import io.gridfold.api.Changes;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.Export;
+import io.gridfold.api.LostReadings;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
@@ -220,6 +221,16 @@ final class NodeService implements Service {
     return unconditional.cancelDrain(node);
   }
 
+  @Override
+  public CompletableFuture<LostReadings> acceptLoss(long id) {
+    return unconditional.acceptLoss(id);
+  }
+
+  @Override
+  public CompletableFuture<LostReadings> loss() {
+    return onLoop((node, done) -> node.statusDesk.describeLoss(done));
+  }
+
   void standAside(boolean on) {
     if (running instanceof RunningNode node) {
       env.loop().execute(() -> node.standAside(on));
@@ -311,6 +322,11 @@ final class NodeService implements Service {
     @Override
     public CompletableFuture<Long> cancelDrain(String node) {
       return command(AdminCommand.Kind.CANCEL_DRAIN, node, 0);
+    }
+
+    @Override
+    public CompletableFuture<LostReadings> acceptLoss(long id) {
+      return onLoop((node, done) -> node.roles.commands.acceptLoss(id, seenAdminCut, done));
     }
 
     private CompletableFuture<Long> command(

@@ -100,15 +100,7 @@ final class Roles {
     rehearsal = new Rehearsal(context, tiles, reads.aggregator());
     queries = new QueryGateway(context, tiles, reads.aggregator());
     aggregates = new ShortPath(context, reads, queries);
-    heart =
-        new Heart(
-            context,
-            relays,
-            tiles,
-            sampler,
-            reserve,
-            () -> intake.isWhole() && ledgerCaughtUp.getAsBoolean(),
-            raftIsBusy);
+    heart = new Heart(context, relays, tiles, intake, sampler, reserve, ledgerCaughtUp, raftIsBusy);
   }
 
   void start(List<TileFolders.Found> folders) {

@@ -11,6 +11,7 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Refusals;
+import io.gridfold.ledger.TileHold;
 import io.gridfold.peer.Peers;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -229,6 +230,12 @@ public final class QueryGateway {
     }
     try {
       List<Share> shares = read.question.plan(cut, tiles);
+      for (Share share : shares) {
+        if (context.map().gaps().hold(share.tile()) instanceof TileHold hold
+            && hold.lacksReadings()) {
+          throw new Refusal(Reason.UNAVAILABLE, Refusals.held(hold));
+        }
+      }
       long shareBytes = (long) HEAP_BYTES_A_SHARE * Math.max(0, shares.size() - Read.SMALL_SHARES);
       if (charge(read, read.bucketBytes + shareBytes)) {
         var request = new Scatter.Request(read.question, read.deadlineNanos, read.large);

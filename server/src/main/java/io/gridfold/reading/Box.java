@@ -2,6 +2,7 @@ package io.gridfold.reading;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.region.Extent;
+import java.util.List;
 
 /** A region of place and time. Every range includes its start and excludes its end. */
 public record Box(
@@ -26,6 +27,12 @@ public record Box(
   /** Its place. It must not be empty. */
   public Extent extent() {
     return new Extent(lonFromE7, latFromE7, lonUntilE7 - 1, latUntilE7 - 1);
+  }
+
+  /** West, south, east and north, all included, as the API gives a box. */
+  public List<Double> degrees() {
+    return List.of(
+        lonFromE7 / 1e7, latFromE7 / 1e7, (lonUntilE7 - 1) / 1e7, (latUntilE7 - 1) / 1e7);
   }
 
   public boolean isEmpty() {
@@ -58,6 +65,17 @@ public record Box(
         Math.min(latUntilE7, other.latUntilE7),
         Math.max(fromMillis, other.fromMillis),
         Math.min(untilMillis, other.untilMillis));
+  }
+
+  /** The smallest box that holds both. */
+  public Box union(Box other) {
+    return new Box(
+        Math.min(lonFromE7, other.lonFromE7),
+        Math.max(lonUntilE7, other.lonUntilE7),
+        Math.min(latFromE7, other.latFromE7),
+        Math.max(latUntilE7, other.latUntilE7),
+        Math.min(fromMillis, other.fromMillis),
+        Math.max(untilMillis, other.untilMillis));
   }
 
   /** The same place over another time range. */

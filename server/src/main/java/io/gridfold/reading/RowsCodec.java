@@ -100,6 +100,10 @@ public final class RowsCodec {
     return rows;
   }
 
+  public static int count(byte[] bytes) {
+    return (int) INT.get(bytes, 1);
+  }
+
   /** The smallest box that holds the encoded rows. It is empty if there are none. */
   public static Box bounds(byte[] bytes) {
     return new EncodedRows(bytes).bounds();

@@ -92,7 +92,7 @@ final class Acquirer {
     pacer.soon();
   }
 
-  /** Takes a replica that is new to this process. */
+  /** Takes a replica that is to try its own files. */
   void open(Replica replica) {
     if (replica.tile.isPlanned() && context.map().isLarge()) {
       // Chunks that were routed before the plan count as touching the tile, but bring it no slice.
@@ -111,6 +111,10 @@ final class Acquirer {
     return !unopened.isEmpty() || !opening.isEmpty();
   }
 
+  boolean isOpening(Replica replica) {
+    return !replica.triedOwnFiles || opening.contains(replica);
+  }
+
   private void openSome() {
     while (opening.size() < OPENING_AT_ONCE && unopened.poll() instanceof Replica replica) {
       if (!replica.retired) {
@@ -126,8 +130,11 @@ final class Acquirer {
         && context.cuts().lastTouch(replica.id()) <= context.view().trim();
   }
 
-  private Kind kindOf(Tile tile) {
-    if (tile.stage() == Tile.Stage.FIRST && context.cuts().trimmedTouch(tile.id()) == 0) {
+  private Kind kindOf(Replica replica) {
+    Tile tile = replica.tile;
+    if (replica.stalledAt == 0
+        && tile.stage() == Tile.Stage.FIRST
+        && context.cuts().trimmedTouch(tile.id()) == 0) {
       return Kind.EMPTY;
     }
     if (tile.isPlanned()) {
@@ -144,7 +151,7 @@ final class Acquirer {
             .sorted(Comparator.comparing(this::isQuiet).thenComparingInt(replica -> -replica.id()))
             .toList();
     for (Replica replica : idle) {
-      Kind kind = kindOf(replica.tile);
+      Kind kind = kindOf(replica);
       int most = kind == Kind.EMPTY ? OPENING_AT_ONCE : isQuiet(replica) ? QUIET_AT_ONCE : AT_ONCE;
       if (context.nowNanos() - replica.retryAtNanos < 0) {
         retrier.later();
@@ -186,7 +193,7 @@ final class Acquirer {
                 succeed(opened, Objects.requireNonNull(opened.durable()).cut());
               }
             });
-      } else if (kindOf(tile) == Kind.EMPTY) {
+      } else if (kindOf(replica) == Kind.EMPTY) {
         create(empty -> succeed(empty, tile.bornAt()));
       } else if ((tile.isPlanned() || replica.hasNoPeer())
           ? !tiles.reserve.allowsMore()

@@ -3,6 +3,7 @@ package io.gridfold.tile;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.ChunkRef;
+import io.gridfold.ledger.ChunkRun;
 import io.gridfold.merge.Slice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -76,6 +77,15 @@ final class Backlog {
 
   @Nullable Need first() {
     return needs.isEmpty() ? null : needs.firstEntry().getValue();
+  }
+
+  /** Whether the first cut still needs a slice of one of these chunks. */
+  boolean firstCutLacks(List<ChunkRun> chunks) {
+    return !chunks.isEmpty()
+        && first() instanceof Need first
+        && needs.values().stream()
+            .takeWhile(need -> need.cut == first.cut)
+            .anyMatch(need -> need.slice == null && ChunkRun.anyHas(chunks, need.chunk.key()));
   }
 
   int size() {

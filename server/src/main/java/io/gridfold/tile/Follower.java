@@ -7,6 +7,8 @@ import io.gridfold.env.Turn;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.CutLog;
+import io.gridfold.ledger.Gaps;
+import io.gridfold.merge.Slice;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
 import io.gridfold.store.TileStore;
@@ -53,6 +55,7 @@ final class Follower {
 
   private record Result(List<Applied> applied, @Nullable DamagedFileException damage) {}
 
+  final long joinedAtCut;
   final TileStore store;
   final Backlog backlog = new Backlog();
   final Consumer<DamagedFileException> onDamage;
@@ -62,7 +65,10 @@ final class Follower {
   private final Host host;
   private final Versions versions = new Versions();
   private final MergeLag mergeLag;
-  private final long joinedAtCut;
+
+  /** As they were when it began. It ends with the next loss that is accepted for its tile. */
+  private final Gaps gaps;
+
   private Backlog.@Nullable Step applying;
   private @Nullable Runnable onStopped;
   private boolean caughtUp;
@@ -97,6 +103,7 @@ final class Follower {
     this.onDamage = onDamage;
     mergeLag = new MergeLag(host.lagTimer());
     joinedAtCut = context.view().cut();
+    gaps = context.map().gaps();
     foldAskedAtNanos = context.nowNanos();
     lastTouch = baseCut;
     durableCut = baseCut;
@@ -105,6 +112,7 @@ final class Follower {
 
   /** Notes a chunk that touches the tile. Cuts come in order, each with all its chunks at once. */
   void need(long cut, ChunkRef chunk) {
+    long countsAt = gaps.countsAt(tile, cut);
     if (cut <= versions.newestCut()) {
       return;
     }
@@ -112,11 +120,11 @@ final class Follower {
       cleanThrough = cut - 1;
       dirtySinceNanos = context.nowNanos();
     }
-    if (unlistedCut == NONE && cut != lastTouch && !host.backlogRoom.allowsMore(backlog)) {
+    if (unlistedCut == NONE && countsAt != lastTouch && !host.backlogRoom.allowsMore(backlog)) {
       unlistedCut = cut;
       unlistedAtNanos = context.nowNanos();
     }
-    lastTouch = cut;
+    lastTouch = countsAt;
     if (unlistedCut == NONE) {
       list(cut, chunk, context.nowNanos());
     }
@@ -124,7 +132,10 @@ final class Follower {
 
   private void list(long cut, ChunkRef chunk, long seenAtNanos) {
     int before = backlog.size();
-    backlog.add(cut, chunk, seenAtNanos);
+    backlog.add(gaps.countsAt(tile, cut), chunk, seenAtNanos);
+    if (gaps.forgoes(tile, cut, chunk.key())) {
+      backlog.offer(new Slice(chunk.key(), tile, List.of()), true, seenAtNanos);
+    }
     host.backlogRoom.add(backlog.size() - before);
   }
 
@@ -135,15 +146,18 @@ final class Follower {
     if (unlistedCut == NONE || unlistedCut <= context.cuts().trimmedTouch(tile)) {
       return;
     }
+    long listedAt = 0;
     for (CutLog.Cut cut : context.cuts().after(unlistedCut - 1)) {
       if (cut.number() > lastTouch) {
         break;
       }
       var chunks = cut.chunks().stream().filter(chunk -> chunk.tiles().contains(tile)).toList();
-      if (!chunks.isEmpty() && !host.backlogRoom.allowsMore(backlog)) {
+      long countsAt = chunks.isEmpty() ? listedAt : gaps.countsAt(tile, cut.number());
+      if (countsAt != listedAt && !host.backlogRoom.allowsMore(backlog)) {
         unlistedCut = cut.number();
         return;
       }
+      listedAt = countsAt;
       chunks.forEach(chunk -> list(cut.number(), chunk, unlistedAtNanos));
     }
     unlistedCut = NONE;
@@ -152,6 +166,11 @@ final class Follower {
   /** The first cut that it has yet to take from the buffer, if any. */
   long firstNeededCut() {
     return backlog.first() instanceof Backlog.Need first ? first.cut : unlistedCut;
+  }
+
+  /** The next cut, if it needs a chunk that no running node has. Otherwise 0. */
+  long stalledAt() {
+    return backlog.firstCutLacks(context.map().gaps().missing()) ? firstNeededCut() : 0;
   }
 
   /** The last cut that this has heard of, among those that touch the tile. */
@@ -175,7 +194,7 @@ final class Follower {
   /** The version at a cut that it has reached, or null if that is no longer kept. */
   @Nullable TileVersion versionAt(long cut) {
     rearrange();
-    return versions.at(cut);
+    return gaps.countsAt(tile, cut) == cut ? versions.at(cut) : null;
   }
 
   /** How long the oldest cut that is not applied has waited. */

@@ -2,7 +2,9 @@ package io.gridfold.tile;
 
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Gaps;
 import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.TileHold;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,7 +14,9 @@ import java.util.List;
  * @param durableThrough the buffer may be trimmed through this cut, as far as this node goes
  * @param servingThrough the same, if the newcomers may have to begin again
  * @param newcomers the tiles that are planned, or incoming here
+ * @param held the tiles that have a {@link TileHold}, which the two cuts leave out
  * @param lacking the tiles that it could not rebuild from its files and the buffer
+ * @param untried those of them whose own files may yet do
  * @param copying those of them whose bytes are coming from a peer
  * @param outrun those of these that the buffer has been trimmed past
  * @param behind the tiles that it holds, but whose cuts it applies late
@@ -25,7 +29,9 @@ public record Holdings(
     long durableThrough,
     long servingThrough,
     List<Integer> newcomers,
+    List<Held> held,
     List<Integer> lacking,
+    List<Integer> untried,
     List<Integer> copying,
     List<Integer> outrun,
     List<Integer> behind,
@@ -47,18 +53,35 @@ public record Holdings(
       int tile, long rows, long sealedRows, long sealedBytes, long queryNanos, boolean checked) {}
 
   /**
+   * How far a held tile has come here.
+   *
+   * @param stalledAt the cut that it cannot apply for want of a missing chunk, or 0
+   */
+  public record Held(int tile, long durableThrough, long stalledAt) {}
+
+  public long stalledAt(int tile) {
+    return held.stream().filter(one -> one.tile == tile).mapToLong(Held::stalledAt).sum();
+  }
+
+  /**
    * The cut through which one tile needs nothing of the buffer. A newcomer that is stuck holds back
    * only the newcomers.
    */
   public long durableThrough(int tile) {
+    for (Held one : held) {
+      if (one.tile == tile) {
+        return one.durableThrough;
+      }
+    }
     return newcomers.contains(tile) ? durableThrough : servingThrough;
   }
 
   public static Holdings of(Context context, Tiles tiles) {
-    long trim = context.view().trim();
+    Gaps gaps = context.map().gaps();
     long durableThrough = context.view().cut();
     long servingThrough = durableThrough;
     var newcomers = new ArrayList<Integer>();
+    var held = new ArrayList<Held>();
     var lacking = new ArrayList<Integer>();
     var behind = new ArrayList<Integer>();
     var verified = new ArrayList<Integer>();
@@ -71,6 +94,7 @@ public record Holdings(
         verified.add(tile.id());
       }
       Follower follower = tiles.follower(tile.id());
+      long trim = context.map().header().trimOf(tile.id());
       long through;
       if (follower == null || follower.durableCut() < context.cuts().trimmedTouch(tile.id())) {
         lacking.add(tile.id());
@@ -78,6 +102,18 @@ public record Holdings(
         through = context.cuts().lastTouch(tile.id()) > trim ? trim : Long.MAX_VALUE;
       } else {
         through = Math.max(trim, follower.durableThrough());
+      }
+      if (gaps.hold(tile.id()) instanceof TileHold hold) {
+        held.add(
+            new Held(
+                tile.id(),
+                Math.min(through, context.view().cut()),
+                follower == null ? 0 : follower.stalledAt()));
+        if (hold.lacksReadings()) {
+          // No node can do better, so this one is neither unready nor slow.
+          continue;
+        }
+        through = Long.MAX_VALUE;
       }
       durableThrough = Math.min(durableThrough, through);
       boolean level = follower != null && follower.hasCaughtUp();
@@ -98,7 +134,9 @@ public record Holdings(
         durableThrough,
         servingThrough,
         newcomers,
+        held,
         lacking,
+        lacking.stream().filter(tiles::mayHaveFiles).toList(),
         lacking.stream().filter(tile -> tiles.copy(tile) != null).toList(),
         lacking.stream()
             .filter(tile -> tiles.copy(tile) instanceof TileCopy copy && copy.isOutrun())

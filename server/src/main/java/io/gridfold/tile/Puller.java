@@ -8,6 +8,7 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.ChunkRef;
+import io.gridfold.ledger.ChunkRun;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.StreamInfo;
@@ -171,7 +172,10 @@ final class Puller {
         pacer.later();
         ChunkKey key = need.chunk.key();
         var lane = new Lane(key.stream(), caughtUp);
-        if (!pulling.containsKey(lane) && !worker.isSlicing(key) && isLate(need)) {
+        if (!pulling.containsKey(lane)
+            && !worker.isSlicing(key)
+            && !ChunkRun.anyHas(context.map().gaps().missing(), key)
+            && isLate(need)) {
           wanted
               .computeIfAbsent(lane, _ -> new TreeMap<>())
               .computeIfAbsent(

@@ -35,6 +35,9 @@ final class Replica {
   /** Whether the folder's own files have been tried, or are known to be no good. */
   boolean triedOwnFiles;
 
+  /** The cut at which its own files stalled, while it seeks a copy that is past that. Else 0. */
+  long stalledAt;
+
   /** What was last found wrong with its files. */
   @Nullable DamagedFileException damage;
 

@@ -2,6 +2,7 @@ package io.gridfold.tile;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.WriteMemory;
+import io.gridfold.ledger.ChunkRun;
 import io.gridfold.ledger.Context;
 import io.gridfold.merge.MergeMessage.Slices;
 import io.gridfold.merge.Slice;
@@ -39,7 +40,8 @@ public final class SliceInbox {
 
   private void deliver(List<Slice> slices, boolean pushed) {
     for (Slice slice : slices) {
-      if (tiles.follower(slice.tile()) instanceof Follower follower) {
+      if (tiles.follower(slice.tile()) instanceof Follower follower
+          && !ChunkRun.anyHas(context.map().gaps().missing(), slice.chunk())) {
         int stream = slice.chunk().stream();
         boolean committed = slice.chunk().index() < context.cuts().progress(stream).length();
         tiles.wake(slice.tile());

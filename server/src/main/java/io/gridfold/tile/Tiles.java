@@ -9,7 +9,9 @@ import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.CutLog;
 import io.gridfold.ledger.Feature;
+import io.gridfold.ledger.Gaps;
 import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.TileHold;
 import io.gridfold.merge.MergeWorker;
 import io.gridfold.reading.Box;
 import io.gridfold.store.Stores;
@@ -289,6 +291,12 @@ public final class Tiles {
     return replicas.get(tile) instanceof Replica replica && replica.verified;
   }
 
+  /** Whether a tile that has no follower may yet get one from this node's own files. */
+  boolean mayHaveFiles(int tile) {
+    return replicas.get(tile) instanceof Replica replica
+        && (acquirer.isOpening(replica) || replica.stalledAt > 0);
+  }
+
   @Nullable TileCopy copy(int tile) {
     return replicas.get(tile) instanceof Replica replica ? replica.copy : null;
   }
@@ -299,14 +307,18 @@ public final class Tiles {
   }
 
   /**
-   * Starts following from a store that holds the tile at a cut, if the buffer reaches back to it.
+   * Starts following from a store that holds the tile at a cut, if the buffer reaches back to it,
+   * and it can have no rows whose loss was accepted.
    */
   void follow(
       Replica replica, TileStore store, long baseCut, Consumer<DamagedFileException> onDamage) {
     var follower = new Follower(context, replica.id(), host, store, baseCut, onDamage);
     replica.busy = false;
     replica.follower = follower;
+    replica.stalledAt = 0;
+    replica.triedOwnFiles = true;
     if (replica.retired
+        || context.map().gaps().countsAt(replica.id(), baseCut) != baseCut
         || baseCut < Math.max(replica.tile.bornAt(), context.cuts().trimmedTouch(replica.id()))) {
       drop(replica);
       return;
@@ -346,7 +358,11 @@ public final class Tiles {
   void settle(Replica replica) {
     replica.busy = replica.retired;
     if (!replica.retired) {
-      acquirer.wake();
+      if (replica.triedOwnFiles) {
+        acquirer.wake();
+      } else {
+        acquirer.open(replica);
+      }
       return;
     }
     replica.releaseMapped();
@@ -439,18 +455,36 @@ public final class Tiles {
     replica.tile = tile;
     replica.kept = context.map().datasetOf(tile).retained(tile.box());
     Follower follower = replica.follower;
+    Gaps gaps = context.map().gaps();
+    long savedCut = gaps.hold(tile.id()) instanceof TileHold hold ? hold.savedCut() : 0;
     if (follower == null) {
+      if (replica.stalledAt > savedCut) {
+        reopen(replica);
+      }
       return;
     }
+    long stalledAt = follower.stalledAt();
     long trimmedTouch = context.cuts().trimmedTouch(tile.id());
     if (follower.lastTouch() < trimmedTouch || follower.firstNeededCut() <= trimmedTouch) {
       LOG.info(
           "tile {} fell behind the buffer, and will be copied from another replica", tile.id());
       drop(replica);
+    } else if (gaps.hasAcceptedAfter(tile.id(), follower.joinedAtCut)) {
+      reopen(replica);
+    } else if (stalledAt > 0 && stalledAt <= savedCut) {
+      LOG.info("tile {} needs a missing chunk, and will be copied from another replica", tile.id());
+      replica.stalledAt = stalledAt;
+      drop(replica);
     } else if (!before.equals(replica.kept)) {
       follower.store.retain(replica.kept);
       wake(replica);
     }
+  }
+
+  private void reopen(Replica replica) {
+    replica.stalledAt = 0;
+    replica.triedOwnFiles = false;
+    drop(replica);
   }
 
   private void onApplied() {
@@ -466,6 +500,7 @@ public final class Tiles {
 
   private void tick() {
     configureStores();
+    context.map().gaps().holds().forEach(hold -> reconcile(hold.tile()));
     checkpointer.tick();
     if (!acquirer.isOpening()) {
       scrubber.tick();

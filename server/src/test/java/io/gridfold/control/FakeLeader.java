@@ -16,6 +16,7 @@ import io.gridfold.peer.Peers;
 import io.gridfold.runtime.PrometheusMeters;
 import io.gridfold.tile.Holdings;
 import io.gridfold.tile.Loads;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -51,7 +52,7 @@ final class FakeLeader implements Loop {
             null,
             Voucher.onHeap(),
             random,
-            null,
+            () -> Instant.EPOCH,
             meters,
             null);
     Tuning tuning = Tuning.standard(1 << 30);
@@ -94,7 +95,9 @@ final class FakeLeader implements Loop {
             cut,
             cut,
             List.of(),
+            List.of(),
             lacking,
+            List.of(),
             List.of(),
             List.of(),
             List.of(),
@@ -111,6 +114,7 @@ final class FakeLeader implements Loop {
             cut,
             true,
             true,
+            List.of(),
             holdings,
             Long.MAX_VALUE,
             0,

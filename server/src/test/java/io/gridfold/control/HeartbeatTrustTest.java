@@ -86,7 +86,7 @@ class HeartbeatTrustTest {
         LongStream.range(0, 2)
             .mapToObj(index ->
                 new ChunkRef(
-                    new ChunkKey(1, index), Integer.MAX_VALUE, new TileSet(new int[] {1, 2}), 2))
+                    new ChunkKey(1, index), Integer.MAX_VALUE, 1, new TileSet(new int[] {1, 2}), 2))
             .toList();
     leader
         .context

@@ -3,6 +3,7 @@ package io.gridfold.http;
 import io.gridfold.api.Changes;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.Export;
+import io.gridfold.api.LostReadings;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
@@ -268,6 +269,23 @@ final class MemoryService implements Service {
   public CompletableFuture<Long> cancelDrain(String node) {
     calls.add("cancel the drain of " + node);
     return answer(() -> ++cut);
+  }
+
+  @Override
+  public CompletableFuture<LostReadings> loss() {
+    List<Double> world = List.of(-180.0, -90.0, 180.0, 90.0);
+    var writes = new LostReadings.Writes(5, 200, 3, 4, 1_000, 2_000);
+    var parts =
+        List.of(
+            new LostReadings.Part("speed", world, 0, null, writes, "Some."),
+            new LostReadings.Part("speed", world, 0, 9L, null, "All."));
+    return answer(() -> new LostReadings(7, cut, List.of("b"), parts));
+  }
+
+  @Override
+  public CompletableFuture<LostReadings> acceptLoss(long id) {
+    calls.add("accept loss " + id);
+    return loss();
   }
 
   @Override

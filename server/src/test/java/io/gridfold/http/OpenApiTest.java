@@ -46,6 +46,8 @@ class OpenApiTest {
       datasets||
       status||
       mayStop||
+      loss||
+      acceptLoss|id=7|
       token||
       noteRestore|cut=7&datasets=2|
       bootstrap||

@@ -33,6 +33,8 @@ class RightsTest {
       GET /v1/datasets read
       GET /v1/status read
       GET /v1/nodes/{name}/may-stop read
+      GET /v1/loss read
+      POST /v1/loss/accept admin
       GET /v1/token read
       POST /v1/restores write
       GET /v1/page-settings read

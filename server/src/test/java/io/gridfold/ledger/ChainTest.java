@@ -37,7 +37,7 @@ class ChainTest {
   @Test
   void anEntryOfAnotherForkIsRefusedEvenFromTheSameWriter() {
     LedgerState other = ledger(1);
-    other.apply(new Entry(new NodeId("b"), 1, other.chain.end(), List.of(), null).encode());
+    other.apply(new Entry(new NodeId("b"), 1, other.chain.end(), 0, List.of(), null).encode());
     LedgerState own = ledger(1, 1);
     assertNull(own.apply(entry(1, other.chain)));
     assertNull(own.apply(entry(0, own.chain)));
@@ -104,6 +104,6 @@ class ChainTest {
   }
 
   private static byte[] entry(long writer, Chain after) {
-    return new Entry(LEADER, writer, writer == 0 ? null : after.end(), List.of(), null).encode();
+    return new Entry(LEADER, writer, writer == 0 ? null : after.end(), 0, List.of(), null).encode();
   }
 }

@@ -62,24 +62,26 @@ class LedgerStateTest {
     commit(chunk(0));
     var copy = new LedgerState(Stored.decode(state.image().encode(), LedgerState.Image.class));
     commit(chunk(1));
-    copy.apply(new Entry(A, 0, null, List.of(chunk(1)), null).encode());
+    copy.apply(new Entry(A, 0, null, 0, List.of(chunk(1)), null).encode());
     assertArrayEquals(state.image().encode(), copy.image().encode());
     assertEquals(20, copy.cuts.bufferBytes());
   }
 
   private void commit(ChunkRef... chunks) {
-    state.apply(new Entry(A, 0, null, List.of(chunks), null).encode());
+    state.apply(new Entry(A, 0, null, 0, List.of(chunks), null).encode());
   }
 
   private void change(
       long cut, int nextTile, long trim, List<StreamInfo> streams, List<Tile> tiles) {
     var header =
-        new Change.Header(7, Voters.NONE, new Change.NextIds(nextTile, 2, 2), trim, 0, 0, "", 0);
+        new Change.Header(
+            7, Voters.NONE, new Change.NextIds(nextTile, 2, 2), trim, 0, 0, "", 0, Gaps.NONE);
     state.apply(
         new Entry(
                 A,
                 0,
                 null,
+                0,
                 List.of(),
                 new Change(
                     cut, header, List.of(), List.of(), streams, List.of(), List.of(), tiles,
@@ -88,7 +90,7 @@ class LedgerStateTest {
   }
 
   private static ChunkRef chunk(long index) {
-    return new ChunkRef(new ChunkKey(1, index), 10, new TileSet(new int[] {1, 2}), 2);
+    return new ChunkRef(new ChunkKey(1, index), 10, 1, new TileSet(new int[] {1, 2}), 2);
   }
 
   private static Tile tile(int id) {

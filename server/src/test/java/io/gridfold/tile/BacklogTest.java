@@ -64,7 +64,7 @@ class BacklogTest {
   }
 
   private static ChunkRef chunk(int stream) {
-    return new ChunkRef(new ChunkKey(stream, 0), 10, new TileSet(new int[] {1, 2}), 2);
+    return new ChunkRef(new ChunkKey(stream, 0), 10, 1, new TileSet(new int[] {1, 2}), 2);
   }
 
   private void offer(int... streams) {

@@ -5,6 +5,7 @@ import io.gridfold.sim.check.Report;
 import io.gridfold.sim.drill.CostDrill;
 import io.gridfold.sim.drill.CrowdDrills;
 import io.gridfold.sim.drill.HistoryDrill;
+import io.gridfold.sim.drill.LossDrill;
 import io.gridfold.sim.drill.MergeDrills;
 import io.gridfold.sim.drill.ScaleDrill;
 import io.gridfold.sim.drill.SlowTileDrill;
@@ -53,6 +54,7 @@ public final class SimCommand implements Callable<Integer> {
     SLOW_NETWORK,
     FULL_WRITERS,
     SLOW_TILE,
+    LOSS,
     STEPS,
     HISTORY,
     LOAD
@@ -64,7 +66,7 @@ public final class SimCommand implements Callable<Integer> {
       description =
           "The seeds to run, both ends included. Negative ones have a crowd, and every twentieth seed brings its negative along (default: "
               + USUAL_SEEDS
-              + "). The load drill takes them too.")
+              + "). The load and loss drills take them too.")
   private @Nullable String seeds;
 
   @Option(names = "--threads", description = "Seeds to run at once (default: one for each core).")
@@ -104,7 +106,9 @@ public final class SimCommand implements Callable<Integer> {
     if (nodes < 3) {
       throw new IllegalArgumentException("--nodes must be 3 or more, not " + nodes);
     }
-    return seed == null && drill == null ? sweep() : replay(seed == null ? 1 : seed);
+    return seed == null && (drill == null || drill == Drill.LOSS)
+        ? sweep()
+        : replay(seed == null ? 1 : seed);
   }
 
   private Report runDrill(Drill chosen, World world) {
@@ -123,6 +127,7 @@ public final class SimCommand implements Callable<Integer> {
       case SLOW_NETWORK -> CrowdDrills.slowNetwork(world);
       case FULL_WRITERS -> CrowdDrills.fullWriters(world);
       case SLOW_TILE -> SlowTileDrill.run(world, 60);
+      case LOSS -> LossDrill.run(world);
       case STEPS -> runSteps(world.seed());
       case LOAD -> runLoad(world.seed());
       case HISTORY -> HistoryDrill.run(world, 30);
@@ -176,7 +181,14 @@ public final class SimCommand implements Callable<Integer> {
           trace ? "--trace needs --seed" : "--threads must be 1 or more, not " + threads);
     }
     long startNanos = System.nanoTime();
-    var sweep = new Sweep(range.first, range.last, threads, System.out::println);
+    var sweep =
+        new Sweep(
+            drill == Drill.LOSS ? LossDrill::run : Simulation::run,
+            range.first,
+            range.last,
+            threads,
+            Integer.MAX_VALUE,
+            System.out::println);
     System.out.printf("%-56s %16s %10s%n", "while faults ran", "total", "in seeds");
     sweep
         .counts()

@@ -1,5 +1,6 @@
 package io.gridfold.sim;
 
+import io.gridfold.sim.check.Report;
 import io.gridfold.sim.world.World;
 import java.util.Map;
 import java.util.SortedMap;
@@ -7,6 +8,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Runs a range of seeds on several threads, each seed on one. Every twentieth positive seed brings
@@ -27,17 +29,23 @@ final class Sweep {
   private static final int SEEDS_PER_CROWD = 20;
   private static final int SEEDS_PER_NEWS = 2_000;
 
+  private final Function<World, Report> trial;
   private final AtomicLong done = new AtomicLong();
   private final SortedMap<String, Count> counts = new ConcurrentSkipListMap<>();
   private final SortedMap<Long, Throwable> failures = new ConcurrentSkipListMap<>();
 
-  /** Runs the seeds, both ends included, and tells of progress and of each failure. */
-  Sweep(long first, long last, int threads, Consumer<String> news) {
-    this(first, last, threads, Integer.MAX_VALUE, news);
-  }
-
-  /** Starts no more seeds once so many have failed. */
-  Sweep(long first, long last, int threads, int mostFailures, Consumer<String> news) {
+  /**
+   * Runs the seeds, both ends included, and tells of progress and of each failure. It starts no
+   * more once so many have failed.
+   */
+  Sweep(
+      Function<World, Report> trial,
+      long first,
+      long last,
+      int threads,
+      int mostFailures,
+      Consumer<String> news) {
+    this.trial = trial;
     var next = new AtomicLong(first);
     try (var pool = new ForkJoinPool(threads)) {
       for (int i = 0; i < threads; i++) {
@@ -57,7 +65,8 @@ final class Sweep {
 
   private void run(long seed, Consumer<String> news) {
     try {
-      Simulation.run(new World(seed))
+      trial
+          .apply(new World(seed))
           .figures()
           .forEach((name, n) -> counts.merge(name, new Count(n, Long.signum(n)), Count::plus));
     } catch (RuntimeException | Error failure) {

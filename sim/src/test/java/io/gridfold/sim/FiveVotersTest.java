@@ -60,6 +60,17 @@ final class FiveVotersTest {
   }
 
   @Test
+  void twoVotersMayComeBackEmptyAtOnce() {
+    start("aaaaa", Scene.oneTile());
+    scene.awaitTrim();
+    for (Member emptied : scene.replicas().subList(0, 2)) {
+      emptied.host().reboot();
+      emptied.host().disk().wipe();
+    }
+    scene.finish();
+  }
+
+  @Test
   void aVoterMayRebootWhileAnotherIsAway() {
     start("aaaaa", patient().with("dropVoterNanos", 600 * SECONDS));
     scene.rig.cluster().remove(voters().getFirst());

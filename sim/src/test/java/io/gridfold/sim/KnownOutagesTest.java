@@ -75,14 +75,22 @@ final class KnownOutagesTest {
     assertServes(other);
   }
 
+  /** The pair may have acknowledged a write that only the lost one still has. */
   @Test
-  @ExpectedToFail(UNSERVED)
-  void aDroppedMemberThatReturnsStandsInForALostOne() {
+  void aDroppedMemberThatReturnsDoesNotStandInForALostOne() {
     scene.write(leader, scene.newReadings(20));
     stop(third);
     health.awaitPair(scene.world.nowNanos());
     stop(other);
     scene.rig.cluster().release(third);
+    scene.world.runFor(60 * SECONDS);
+    var outcomes = new ArrayList<Boolean>();
+    scene.rig.client().exportAll(leader, outcomes::add);
+    scene.world.runFor(6 * SECONDS);
+    assertEquals(List.of(false), outcomes);
+
+    other.host().disk().wipe();
+    scene.rig.cluster().release(other);
     assertServes(leader);
   }
 

@@ -11,7 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The small buffer has one trim point, and some replicas of one tile never get their copy. */
+/** The buffer is small, and some replicas of one tile never get their copy. */
 class LaggingTileTest {
   private static final int WRITES = 1_000;
 
@@ -23,7 +23,6 @@ class LaggingTileTest {
   }
 
   @Test
-  @ExpectedToFail("writes to another dataset are refused")
   void aTileWithOneCopyLeftStopsNoOtherDataset() {
     assertEquals(WRITES, writeWhileLagging(2), "writes to another dataset are refused");
   }

@@ -42,7 +42,9 @@ class SimulationTest {
   }
 
   private static Sweep sweep(long first, long last) {
-    var sweep = new Sweep(first, last, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
+    var sweep =
+        new Sweep(
+            Simulation::run, first, last, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
     sweep
         .failures()
         .forEach((seed, failure) -> {

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.control.ControlMessage.Heartbeats;
+import io.gridfold.ledger.LedgerMessage.TellCut;
 import io.gridfold.sim.client.Client;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.Host;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,30 @@ final class TwoForksTest {
             (from, _, message) -> !(from.equals(late.host()) && message instanceof Heartbeats));
     late.host().resume();
     scene.assertNeverAnswers(late);
+  }
+
+  /** Here nothing but the replies shows the fork, so no other defence can step in. */
+  @ParameterizedTest
+  @ValueSource(ints = {36, 3})
+  void noRoundCountsACutThatAnotherProcessWrote(int fanOut) {
+    var live = new Scene(1, Scene.oneTile().with("fanOut", fanOut), 7, 3);
+    live.write(live.rig.anyNode(), live.newReadings(5));
+    live.world
+        .network()
+        .setWrapper((_, message) ->
+            message instanceof TellCut tell
+                ? new TellCut(
+                    tell.round(),
+                    tell.cut(),
+                    tell.relay(),
+                    tell.early(),
+                    tell.leaderless(),
+                    tell.writer() + 1)
+                : message);
+    var answered = new ArrayList<Boolean>();
+    live.nodes().forEach(node -> live.rig.client().exportAll(node, answered::add));
+    live.world.runFor(6 * SECONDS);
+    assertEquals(Collections.nCopies(7, false), answered);
   }
 
   @ParameterizedTest

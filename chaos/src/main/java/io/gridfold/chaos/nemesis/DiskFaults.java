@@ -80,13 +80,14 @@ final class DiskFaults {
       return;
     }
     int lagging = stage.random.nextInt(2);
-    NodeProcess laggard = followers.get(lagging);
+    List<NodeProcess> laggards =
+        followers.size() < 4 ? List.of(followers.get(lagging)) : followers.subList(2, 4);
     NodeProcess third = followers.get(1 - lagging);
     boolean emptied = stage.random.nextInt(3) == 0;
     stage.oweService(List.of());
     remember(stage, third);
-    stage.note("isolate " + laggard);
-    stage.isolate(laggard, true, true);
+    stage.note("isolate " + laggards);
+    laggards.forEach(laggard -> stage.isolate(laggard, true, true));
     stage.waitSeconds(2, 4);
     stage.note("kill " + leader + "; " + (emptied ? "empty " : "roll back ") + third);
     leader.kill();

@@ -11,6 +11,8 @@ public enum Fault {
   GIVE_UP,
   KILL_ALL,
   KILL_TWO,
+  LOSE_TWO,
+  LOSE_ZONE,
   SECOND_FAULT,
   ISOLATE,
   MUTE,
@@ -43,6 +45,14 @@ public enum Fault {
     return switch (this) {
       case FULL_DISKS, BRIMMING_DISK -> cluster.plan.diskSize() != null;
       case LATE_RESTART, EARLY_RESTART -> cluster.members.size() == LocalCluster.FOUNDERS;
+      case LOSE_TWO -> cluster.machines() >= 5;
+      case LOSE_ZONE ->
+          cluster.plan.zones()
+              && cluster.members.stream()
+                      .map(node -> cluster.commands.zone(node.index))
+                      .distinct()
+                      .count()
+                  == 3;
       case JOIN -> cluster.canJoin();
       case DRAIN, HAND_OVER, CANCEL_DRAIN, LOSS_AMID_DRAIN -> cluster.machines() > 3;
       case LOSE_FOUNDERS ->
@@ -64,6 +74,8 @@ public enum Fault {
       case RESTART -> ProcessFaults.restart(stage);
       case KILL_ALL -> ProcessFaults.killAll(stage);
       case KILL_TWO -> ProcessFaults.killTwo(stage);
+      case LOSE_TWO -> JointFaults.loseTwo(stage);
+      case LOSE_ZONE -> JointFaults.loseZone(stage);
       case SECOND_FAULT -> ProcessFaults.secondFault(stage);
       case JOIN -> ProcessFaults.join(stage);
       case DRAIN -> DrainFaults.drain(stage);

@@ -47,6 +47,7 @@ public final class LocalCluster implements Closeable {
       Path dir,
       int nodes,
       boolean foundersTogether,
+      boolean zones,
       int firstPort,
       String memory,
       @Nullable String diskSize,

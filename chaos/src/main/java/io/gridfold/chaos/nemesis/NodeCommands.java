@@ -51,7 +51,15 @@ record NodeCommands(LocalCluster.Plan plan) {
   }
 
   String machine(int index) {
-    return "machine-" + (plan.foundersTogether() && index < FOUNDERS ? 0 : index);
+    return "machine-" + machineNumber(index);
+  }
+
+  String zone(int index) {
+    return "zone-" + machineNumber(index) % 3;
+  }
+
+  private int machineNumber(int index) {
+    return plan.foundersTogether() && index < FOUNDERS ? 0 : index;
   }
 
   Target target(String name, int slot) {
@@ -95,6 +103,9 @@ record NodeCommands(LocalCluster.Plan plan) {
     List<String> command = new ArrayList<>(List.of(plan.launcher().toString(), "node"));
     command.add("--name=" + name(index));
     command.add("--machine=" + machine(index));
+    if (plan.zones()) {
+      command.add("--zone=" + zone(index));
+    }
     command.add("--dir=" + dir);
     command.add("--bind=" + HOST);
     command.add("--advertise=" + HOST);

@@ -20,6 +20,8 @@ public enum Invariant {
   REPLICAS_AGREE,
   /** What an answer has once shown is in every later one, until deleted or expired. */
   P1_NOTHING_LOST,
+  /** No answer lacks an acknowledged reading, unless an accepted loss has named it. */
+  LOSSES_ARE_NAMED,
   /** An acknowledged write is in every answer at its cut or later. */
   P2_READS_SEE_WRITES,
   /** Every answer equals a scan of the readings at its cut, each counted once. */

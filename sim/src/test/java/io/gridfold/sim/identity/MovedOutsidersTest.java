@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.identity.Contacts;
-import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.Host;
 import java.util.ArrayList;
@@ -93,17 +92,6 @@ final class MovedOutsidersTest {
     scene.world.runFor(15 * SECONDS);
     assertEquals(
         List.of(), crossings.stream().limit(3).toList(), "a copy reaches the live cluster");
-  }
-
-  /** The two cannot tell this from being copies, nor the members from having old disks. */
-  @Test
-  @ExpectedToFail("the members wait")
-  void membersServeThoughTheOthersAreGivenOnlyEachOther() {
-    join();
-    stopAll();
-    scene.copy(first, "m", seed("n4m"));
-    scene.copy(second, "m", seed("n3m"));
-    awaitTheMembers();
   }
 
   /** Once both have joined, each is the other's only seed. */

@@ -1,0 +1,86 @@
+package io.gridfold.ledger;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the buffer lacks, the tiles that its trims pass over, and the losses that were accepted. All
+ * are empty unless two machines are at fault.
+ *
+ * @param missing the chunks that no running node has. No replica takes a slice of them, so one that
+ *     has stalled on them stays so for as long as this record stands
+ * @param holds by ascending tile
+ * @param accepted oldest first. Each stays until its tiles are trimmed past it
+ */
+public record Gaps(
+    @JsonProperty("changedAt") long changedAt,
+    @JsonProperty("missing") List<ChunkRun> missing,
+    @JsonProperty("holds") List<TileHold> holds,
+    @JsonProperty("accepted") List<Acceptance> accepted) {
+  public static final Gaps NONE = new Gaps(0, List.of(), List.of(), List.of());
+
+  /**
+   * From its cut on, these stalled tiles do without these chunks. All their other chunks since the
+   * stall count at that one cut. So a copy that stands at a cut in between was made before the
+   * acceptance, and may have the lost rows.
+   */
+  public record Acceptance(
+      @JsonProperty("cut") long cut,
+      @JsonProperty("chunks") List<ChunkRun> chunks,
+      @JsonProperty("tiles") List<TileHold> tiles) {
+
+    private boolean covers(int tile, long earlierCut) {
+      return earlierCut < cut
+          && find(tiles, tile) instanceof TileHold hold
+          && earlierCut >= hold.stalledAt();
+    }
+  }
+
+  public @Nullable TileHold hold(int tile) {
+    return find(holds, tile);
+  }
+
+  /** Whether no running node can answer for the tile. */
+  public boolean lacksReadings(int tile) {
+    return hold(tile) instanceof TileHold hold && hold.lacksReadings();
+  }
+
+  /** The cut at which a tile takes the chunks of a cut: the same, or an acceptance's. */
+  public long countsAt(int tile, long cut) {
+    long at = cut;
+    for (Acceptance acceptance : accepted) {
+      at = acceptance.covers(tile, at) ? acceptance.cut : at;
+    }
+    return at;
+  }
+
+  /** Whether a tile does without a chunk of this cut. */
+  public boolean forgoes(int tile, long cut, ChunkKey key) {
+    long at = cut;
+    for (Acceptance acceptance : accepted) {
+      if (acceptance.covers(tile, at)) {
+        if (ChunkRun.anyHas(acceptance.chunks, key)) {
+          return true;
+        }
+        at = acceptance.cut;
+      }
+    }
+    return false;
+  }
+
+  public boolean hasAcceptedAfter(int tile, long cut) {
+    return accepted.stream().anyMatch(one -> one.cut > cut && find(one.tiles, tile) != null);
+  }
+
+  private static @Nullable TileHold find(List<TileHold> holds, int tile) {
+    if (holds.isEmpty()) {
+      return null;
+    }
+    var sought = new TileHold(tile, 0, TileHold.Cause.MENDING, 0, 0);
+    int at = Collections.binarySearch(holds, sought, Comparator.comparingInt(TileHold::tile));
+    return at < 0 ? null : holds.get(at);
+  }
+}
