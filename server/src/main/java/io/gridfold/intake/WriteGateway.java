@@ -181,9 +181,7 @@ public final class WriteGateway {
     context
         .loop()
         .offload(
-            executor,
-            () -> Batch.of(dataset, writes, tiling, nextTile, onBeat),
-            this::dispatch);
+            executor, () -> Batch.of(dataset, writes, tiling, nextTile, onBeat), this::dispatch);
   }
 
   /** The buffer would have to keep whatever touches a tile that cannot be saved. */
