@@ -44,6 +44,7 @@ So the wait hardly changes, a round has one more ask, and Raft's messages double
 | --- | --- |
 | 1,050 seeds of the simulation, a third with zones. 104 lost two machines for good, and 39 a zone | none failed |
 | the steps drill, seed 1, on four machines, on five and in three zones: 3,661 trials | none failed |
+| the whole steps drill, seed 77: 12,176 trials | none failed |
 | five real nodes of 0.4.1, all stopped and started on this code | five members, and the same counts |
 | `chaos --nodes 5 --zones --faults lose-two,lose-zone`, seed 1, at 1,500 readings a second, with three such faults | passed |
 
