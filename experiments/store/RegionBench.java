@@ -59,7 +59,7 @@ public final class RegionBench {
     tiles.forEach(tile -> tile.next = at / StoreBench.PERIOD * tile.cars.length);
     while (at < StoreBench.HISTORY) {
       feed(100);
-      // The hot index is rebuilt as far back as queries reach.
+      // The slabs are loaded as far back as queries reach.
       ask(new Box(0, 1 << 30, 0, 1 << 30, 0, Box.FOREVER), 10, Selection.ALL);
     }
     double rows = tiles.stream().mapToLong(tile -> tile.store.size().rows()).sum();

@@ -1,6 +1,7 @@
 package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +15,9 @@ public final class Arrivals {
 
   /** The rows that a filter of the rows in memory, and of the earlier arrivals, has let pass. */
   private final boolean[] likely;
+
+  /** The same rows as a list. */
+  private int[] passed = {};
 
   private final int[] chosen;
   private final Box bounds;
@@ -68,7 +72,8 @@ public final class Arrivals {
       }
     }
     if (count > 0) {
-      lookAt(Arrays.copyOf(chosen, count));
+      passed = Arrays.copyOf(chosen, count);
+      lookAt(passed);
       parts.forEach(part -> part.markHeld(this));
       lookAt(null);
     }
@@ -83,7 +88,7 @@ public final class Arrivals {
     return bounds.fromMillis();
   }
 
-  Rows rows() {
+  public Rows rows() {
     return rows;
   }
 
@@ -110,12 +115,12 @@ public final class Arrivals {
     return likely[row];
   }
 
-  void setHeld(int row) {
+  public void setHeld(int row) {
     held[row] = true;
   }
 
   /** Lists in {@link #chosen} the unmarked rows in a box's time range, and returns their number. */
-  int chooseWithin(Box box) {
+  public int chooseWithin(Box box) {
     if (!bounds.overlaps(box)) {
       return 0;
     }
@@ -143,7 +148,22 @@ public final class Arrivals {
     return count;
   }
 
-  int[] chosen() {
+  public int[] chosen() {
     return chosen;
+  }
+
+  /** As {@link #chooseWithin}, but only the rows that the filters have let pass. */
+  public int chooseLikelyWithin(Box box) {
+    lookAt(passed);
+    int count = chooseWithin(box);
+    lookAt(null);
+    return count;
+  }
+
+  /** Marks those of the first so many chosen rows that equal one of some distinct others. */
+  public void markChosenIn(Rows others, int count) {
+    var set = new RowSet(others.size());
+    set.addNew(new Arrivals(others), Cuts.of(0, others.size()));
+    set.markChosen(this, count);
   }
 }

@@ -55,4 +55,8 @@ final class HashIndex {
   void put(int slot, int hash, int number) {
     slots[slot] = Pairs.of(hash, number + 1);
   }
+
+  long bytes() {
+    return (long) Long.BYTES * slots.length;
+  }
 }

@@ -3,12 +3,13 @@ package io.gridfold.cell;
 import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.StoredRows;
 import java.util.Arrays;
 
 /**
  * Distinct rows in order of arrival, from which tails are taken. Rows with the same leading bits of
- * hash form a chain, so a row that the {@link Sieve} knows to be new is added without a search. The
- * tile's writer owns it.
+ * hash form a chain, so a row that the {@link Sieve} knows to be new is added without a search. One
+ * thread adds to it, and the tile's writer may look for repeats meanwhile.
  */
 public final class RowSet {
   /** Searches share this, whichever of its tails they have. */
@@ -34,7 +35,7 @@ public final class RowSet {
   }
 
   /** Adds the arrivals that are neither marked nor here already. They have met the sieve. */
-  public void addNew(Arrivals arrivals, Cuts theirCuts) {
+  public synchronized void addNew(Arrivals arrivals, Cuts theirCuts) {
     int seen = 0;
     for (int hash : arrivals.hashes()) {
       seen += heads[chain(hash)];
@@ -49,6 +50,12 @@ public final class RowSet {
       }
     }
     append(arrivals, theirCuts, from, arrivals.size());
+  }
+
+  /** Adds rows that are known to be new, and returns the rows so far. */
+  public Tail with(StoredRows more) {
+    addNew(new Arrivals(more.rows()), more.cuts());
+    return tail();
   }
 
   private void append(Arrivals arrivals, Cuts theirCuts, int from, int until) {
@@ -88,7 +95,7 @@ public final class RowSet {
   }
 
   /** Reads the first links of some rows' chains with no branches, so that cache misses overlap. */
-  void warm(int[] hashes, int[] chosen, int count) {
+  private void warm(int[] hashes, int[] chosen, int count) {
     long seen = 0;
     for (int i = 0; i < count; i++) {
       seen += links[Math.max(0, heads[chain(hashes[chosen[i]])] - 1)];
@@ -102,7 +109,18 @@ public final class RowSet {
     return new Tail(rows.build(), cuts.build(), links, extent.bounds(), indexBytes, this);
   }
 
-  boolean holds(Arrivals arrivals, int row) {
+  /** Marks those of the first so many chosen arrivals that it holds. */
+  synchronized void markChosen(Arrivals arrivals, int count) {
+    warm(arrivals.hashes(), arrivals.chosen(), count);
+    for (int i = 0; i < count; i++) {
+      int row = arrivals.chosen()[i];
+      if (holds(arrivals, row)) {
+        arrivals.setHeld(row);
+      }
+    }
+  }
+
+  private boolean holds(Arrivals arrivals, int row) {
     int hash = arrivals.hashes()[row];
     for (int own = heads[chain(hash)] - 1; own >= 0; own = Pairs.low(links[own]) - 1) {
       if (Pairs.high(links[own]) == hash && equal(own, arrivals.rows(), row)) {

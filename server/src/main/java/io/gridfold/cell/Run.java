@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Mappable;
 import io.gridfold.env.Turn;
 import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
@@ -9,6 +10,7 @@ import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.reading.Totals;
 import io.gridfold.walk.RowFilter;
+import io.gridfold.walk.Visitor;
 import io.gridfold.walk.Walk;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A box that matches m rows of a slab reads about 4 sqrt(m / leafRows) leaves. Any thread may
  * read a run.
  */
-public final class Run implements Part {
+public final class Run implements Part, Mappable {
   /** "GFRUN". Then come a byte each for the width of tags, the layers but one, and the format. */
   private static final long MAGIC = 0x4E_55_52_46_47L;
 
@@ -159,12 +161,12 @@ public final class Run implements Part {
     return outline;
   }
 
-  /** Lets go of the mapping, which ends once no reader has it either. */
+  @Override
   public void unmap() {
     sensors = null;
   }
 
-  /** Maps the file for good, so that the run outlives its name. */
+  @Override
   public synchronized void keepMapped() {
     kept = sensors();
   }
@@ -218,6 +220,7 @@ public final class Run implements Part {
   }
 
   /** A range of those, which the disk is told to fetch. */
+  @Override
   public MemorySegment bytes(long from, long length) {
     Image image = image();
     image.announce((int) (from / Long.BYTES), (int) ((from + length) / Long.BYTES));

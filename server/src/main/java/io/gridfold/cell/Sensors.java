@@ -3,15 +3,16 @@ package io.gridfold.cell;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Rows;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.IntHashSet;
 
 /**
- * Numbers the sensors of a draft from 0. If hardly any comes twice, it does not look for them, and
- * one sensor may have several codes. One thread uses it.
+ * Numbers the sensors of a draft or a slab from 0. If hardly any comes twice, it does not look for
+ * them, and one sensor may have several codes. One thread uses it.
  */
-final class Sensors {
-  static final int BATCH = 256;
+public final class Sensors {
+  public static final int BATCH = 256;
 
   /** So many wrong guesses in a row show that a feed keeps no order. */
   private static final int MOST_MISSES = 4;
@@ -38,11 +39,53 @@ final class Sensors {
   /** Sensors that report at fixed intervals come in much the same order every time. */
   private int expected;
 
-  int size() {
+  /** A table that looks for every sensor, with room for so many and their text. */
+  public static Sensors expecting(int sensors, int textBytes) {
+    var table = new Sensors();
+    table.looking = true;
+    table.makeRoom(sensors, textBytes);
+    return table;
+  }
+
+  /** A new table of only the sensors with some codes, in the same order. It changes those codes. */
+  public Sensors only(int[] wanted, int count) {
+    var used = new BitSet(size);
+    for (int i = 0; i < count; i++) {
+      used.set(wanted[i]);
+    }
+    // Sensors that have been silent for a moment will come again.
+    int room = Math.min(size, 2 * used.cardinality());
+    room += room / 16;
+    Sensors table = expecting(room, (int) ((long) offsets[size] * room / Math.max(1, size)));
+    int[] renamed = new int[size];
+    for (int from = used.nextSetBit(0), until = from;
+        from >= 0;
+        from = used.nextSetBit(until), until = from) {
+      while (until < from + BATCH && used.get(until)) {
+        until++;
+      }
+      System.arraycopy(table.number(bytes, offsets, from, until), 0, renamed, from, until - from);
+    }
+    for (int i = 0; i < count; i++) {
+      wanted[i] = renamed[wanted[i]];
+    }
+    return table;
+  }
+
+  public long heapBytes() {
+    return bytes.length + (long) Integer.BYTES * offsets.length + index.bytes();
+  }
+
+  /** Adding sensors changes neither these nor the {@link #bytes}, as far as they are in use. */
+  public int[] offsets() {
+    return offsets;
+  }
+
+  public int size() {
     return size;
   }
 
-  byte[] bytes() {
+  public byte[] bytes() {
     return bytes;
   }
 
@@ -60,7 +103,7 @@ final class Sensors {
   }
 
   /** The codes of up to a {@link #BATCH} of texts, in an array that the next call uses again. */
-  int[] number(byte[] text, int[] starts, int from, int until) {
+  public int[] number(byte[] text, int[] starts, int from, int until) {
     makeRoom(until - from, starts[until] - starts[from]);
     if (!looking) {
       for (int i = 0; i < until - from; i++) {

@@ -6,6 +6,7 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.walk.RowFilter;
+import io.gridfold.walk.Visitor;
 import io.gridfold.walk.Walk;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -85,6 +86,15 @@ public final class Tail implements Part {
     return rows;
   }
 
+  public StoredRows stored() {
+    return new StoredRows(rows, cuts);
+  }
+
+  /** Whether it is another tail at a later moment. */
+  public boolean continues(Tail other) {
+    return source.equals(other.source);
+  }
+
   int hash(int row) {
     return Pairs.high(links[row]);
   }
@@ -116,8 +126,14 @@ public final class Tail implements Part {
 
   @Override
   public Iterator<StoredRows> scan(Box box, RowFilter filter, long sinceCut) {
-    return IntStream.range(0, box.overlaps(bounds) ? Math.ceilDiv(rows(), BATCH_ROWS) : 0)
-        .mapToObj(batch -> rowsIn(box, sinceCut, batch * BATCH_ROWS))
+    return scanFrom(0, box, sinceCut);
+  }
+
+  /** As {@link #scan}, for the readings from one row on. */
+  public Iterator<StoredRows> scanFrom(int firstRow, Box box, long sinceCut) {
+    return IntStream.range(
+            0, box.overlaps(bounds) ? Math.ceilDiv(rows() - firstRow, BATCH_ROWS) : 0)
+        .mapToObj(batch -> rowsIn(box, sinceCut, firstRow + batch * BATCH_ROWS))
         .iterator();
   }
 
@@ -157,13 +173,6 @@ public final class Tail implements Part {
 
   @Override
   public void markHeld(Arrivals arrivals) {
-    int count = arrivals.chooseWithin(bounds);
-    source.warm(arrivals.hashes(), arrivals.chosen(), count);
-    for (int i = 0; i < count; i++) {
-      int row = arrivals.chosen()[i];
-      if (source.holds(arrivals, row)) {
-        arrivals.setHeld(row);
-      }
-    }
+    source.markChosen(arrivals, arrivals.chooseWithin(bounds));
   }
 }

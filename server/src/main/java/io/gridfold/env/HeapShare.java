@@ -5,11 +5,14 @@ package io.gridfold.env;
  * MemoryAccount} chooses that number so that all of them fit at once.
  */
 public enum HeapShare {
-  /** Tails, from the moment that their slices are taken until they are in files. */
+  /**
+   * Tails, from the moment that their slices are taken until they are in files. The hot indexes may
+   * borrow half.
+   */
   UNSEALED_ROWS(96),
   /** The rows that seals and merges have unpacked, and their output. */
   BUILDS(56),
-  /** The hot indexes' heads, bounds and saved boxes. */
+  /** The hot indexes' heads, sensors, bounds and saved boxes. */
   HOT_INDEXES(48),
   /** The pieces of heat maps. */
   PIECES(32),

@@ -13,7 +13,7 @@ public enum Work {
   ROW_SOUGHT,
   /** Such a row that no filter has ruled out, so that the segment itself is read. */
   ROW_PROBED,
-  /** A row that a hot index takes, or takes again. */
+  /** A row that a hot index takes. */
   ROW_FOLDED,
   /** A row that is put in a segment's or a tail's cells. */
   ROW_BUILT,

@@ -3,36 +3,100 @@ package io.gridfold.hot;
 import io.gridfold.reading.Rows;
 import java.util.Arrays;
 
-/** Readings without their sensors, in columns that are used again. One thread uses it at a time. */
-public final class Columns {
+/** Readings in columns that are used again. One thread uses it at a time. */
+final class Columns {
+  private static final char[] NO_TAGS = {};
+
   int size;
   int[] lons = {};
   int[] lats = {};
   long[] times = {};
   long[] values = {};
+
+  /** Codes in some {@link SensorIds}. */
   int[] sensors = {};
-  char[] tags = {};
+
+  /** Empty if no row has tags. */
+  char[] tags = NO_TAGS;
 
   /** The node of some {@link Splits} that each row has been routed to. */
   int[] nodes = {};
 
-  public void add(int lonE7, int latE7, long timeMillis, long valueE6) {
-    makeRoom(size + 1);
-    lons[size] = lonE7;
-    lats[size] = latE7;
-    times[size] = timeMillis;
-    values[size++] = valueE6;
+  /** Columns with room for just so many rows, which are never routed. */
+  static Columns withRoom(int rows, boolean tagged) {
+    var columns = new Columns();
+    columns.resize(rows);
+    columns.expectTags(tagged);
+    return columns;
   }
 
-  /** Becomes a range of other rows. */
-  Columns set(Rows rows, int from, int until) {
-    makeRoom(until - from);
-    size = until - from;
-    System.arraycopy(rows.lonE7(), from, lons, 0, size);
-    System.arraycopy(rows.latE7(), from, lats, 0, size);
-    System.arraycopy(rows.timeMillis(), from, times, 0, size);
-    System.arraycopy(rows.valueE6(), from, values, 0, size);
+  long bytes() {
+    return 28L * lons.length + 2L * tags.length;
+  }
+
+  Columns clear() {
+    size = 0;
+    tags = NO_TAGS;
     return this;
+  }
+
+  boolean hasTags() {
+    return tags.length > 0;
+  }
+
+  void expectTags(boolean tagged) {
+    if (tagged && !hasTags()) {
+      tags = new char[lons.length];
+    }
+  }
+
+  /** Appends a range of other rows, whose sensors have the first of these codes. */
+  void append(Rows rows, int from, int until, int[] codes) {
+    int count = until - from;
+    makeRoom(size + count);
+    System.arraycopy(rows.lonE7(), from, lons, size, count);
+    System.arraycopy(rows.latE7(), from, lats, size, count);
+    System.arraycopy(rows.timeMillis(), from, times, size, count);
+    System.arraycopy(rows.valueE6(), from, values, size, count);
+    System.arraycopy(codes, 0, sensors, size, count);
+    if (rows.tags().length > 0) {
+      expectTags(true);
+      System.arraycopy(rows.tags(), from, tags, size, count);
+    }
+    size += count;
+  }
+
+  /** Appends those of some other rows that lie in a range of time. */
+  void append(Columns others, int from, int until, long fromMillis, long untilMillis) {
+    makeRoom(size + until - from);
+    boolean tagged = others.hasTags();
+    expectTags(tagged);
+    int count = size;
+    for (int row = from; row < until; row++) {
+      long time = others.times[row];
+      lons[count] = others.lons[row];
+      lats[count] = others.lats[row];
+      times[count] = time;
+      values[count] = others.values[row];
+      sensors[count] = others.sensors[row];
+      if (tagged) {
+        tags[count] = others.tags[row];
+      }
+      count += (int) ((~(time - fromMillis) & (time - untilMillis)) >>> 63);
+    }
+    size = count;
+  }
+
+  /** Copies some rows to a place in others, which have the room and the same columns. */
+  void copy(int first, Columns to, int at, int count) {
+    System.arraycopy(lons, first, to.lons, at, count);
+    System.arraycopy(lats, first, to.lats, at, count);
+    System.arraycopy(times, first, to.times, at, count);
+    System.arraycopy(values, first, to.values, at, count);
+    System.arraycopy(sensors, first, to.sensors, at, count);
+    if (hasTags()) {
+      System.arraycopy(tags, first, to.tags, at, count);
+    }
   }
 
   /**
@@ -41,6 +105,7 @@ public final class Columns {
   void makeRoom(int rows) {
     if (rows >= lons.length) {
       resize(rows + rows / 4 + 16);
+      nodes = Arrays.copyOf(nodes, lons.length);
     }
   }
 
@@ -49,29 +114,13 @@ public final class Columns {
     lats = Arrays.copyOf(lats, rows);
     times = Arrays.copyOf(times, rows);
     values = Arrays.copyOf(values, rows);
-    nodes = Arrays.copyOf(nodes, rows);
+    sensors = Arrays.copyOf(sensors, rows);
+    tags = hasTags() ? Arrays.copyOf(tags, rows) : tags;
   }
 
-  /** Becomes the rows of others, which may be these, that lie in a range of time. */
+  /** Becomes the rows of others that lie in a range of time. */
   Columns choose(Columns others, long fromMillis, long untilMillis) {
-    int offered = others.size;
-    size = 0;
-    append(others, 0, offered, fromMillis, untilMillis);
+    clear().append(others, 0, others.size, fromMillis, untilMillis);
     return this;
-  }
-
-  /** Appends those of some other rows that lie in a range of time. */
-  void append(Columns others, int from, int until, long fromMillis, long untilMillis) {
-    makeRoom(size + until - from);
-    int count = size;
-    for (int row = from; row < until; row++) {
-      long time = others.times[row];
-      lons[count] = others.lons[row];
-      lats[count] = others.lats[row];
-      times[count] = time;
-      values[count] = others.values[row];
-      count += (int) ((~(time - fromMillis) & (time - untilMillis)) >>> 63);
-    }
-    size = count;
   }
 }

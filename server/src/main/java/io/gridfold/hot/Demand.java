@@ -14,26 +14,42 @@ final class Demand {
 
   private static final int MOST_USES = 4;
 
-  /** The hashes of places that have been asked for once. */
-  private final int[] asked;
+  /** {@code asked} has the hashes of places that have been asked for once. */
+  private record Places(int[] asked, int[] hashes, @Nullable SavedBox[] boxes) {}
 
-  private final int[] hashes;
-  private final @Nullable SavedBox[] boxes;
+  private final int savedBoxes;
+
+  /** Most of a node's tiles have no slabs, and never need it. */
+  private @Nullable Places places;
+
   private final AtomicLong serials = new AtomicLong();
+  private final Runnable onEarlier;
   private volatile long fromMillis = Long.MAX_VALUE;
+  private volatile long formerFromMillis = Long.MAX_VALUE;
 
-  Demand(HotShape shape) {
-    hashes = new int[shape.savedBoxes()];
-    boxes = new SavedBox[hashes.length];
-    asked = new int[8 * hashes.length];
+  Demand(HotShape shape, Runnable onEarlier) {
+    this.onEarlier = onEarlier;
+    savedBoxes = shape.savedBoxes();
+  }
+
+  private Places places() {
+    Places known = places;
+    if (known == null) {
+      known = new Places(new int[8 * savedBoxes], new int[savedBoxes], new SavedBox[savedBoxes]);
+      places = known;
+    }
+    return known;
   }
 
   /** Notes a place, and returns its box if it has been asked for often enough to have one. */
   @Nullable SavedBox find(Extent place) {
+    Places known = places();
+    @Nullable SavedBox[] boxes = known.boxes;
+    int[] asked = known.asked;
     int hash = hash(place);
     int set = (hash >>> 16) % (boxes.length / WAYS) * WAYS;
     for (int at = set; at < set + WAYS; at++) {
-      if (hashes[at] == hash && boxes[at] instanceof SavedBox box && box.is(place)) {
+      if (known.hashes[at] == hash && boxes[at] instanceof SavedBox box && box.is(place)) {
         if (box.uses < MOST_USES) {
           box.uses++;
         }
@@ -43,16 +59,17 @@ final class Demand {
     int slot = Math.floorMod(hash, asked.length);
     boolean repeated = asked[slot] == hash;
     asked[slot] = hash;
-    return repeated ? adopt(place, set) : null;
+    return repeated ? adopt(known, place, set) : null;
   }
 
   /** A place wears its set down, and takes the first slot whose box has not kept up with it. */
-  private @Nullable SavedBox adopt(Extent place, int set) {
+  private @Nullable SavedBox adopt(Places known, Extent place, int set) {
+    @Nullable SavedBox[] boxes = known.boxes;
     for (int at = set; at < set + WAYS; at++) {
       if (!(boxes[at] instanceof SavedBox box) || box.uses <= -MOST_USES) {
         var adopted = new SavedBox(place, at, serials.incrementAndGet());
         boxes[at] = adopted;
-        hashes[at] = hash(place);
+        known.hashes[at] = hash(place);
         return adopted;
       }
     }
@@ -74,11 +91,18 @@ final class Demand {
   void want(long millis) {
     if (millis < fromMillis) {
       fromMillis = millis;
+      onEarlier.run();
     }
   }
 
-  /** The earliest time at which a query that reached into the index began. */
+  /** Forgets the times that were asked for before the last call. */
+  void age() {
+    formerFromMillis = fromMillis;
+    fromMillis = Long.MAX_VALUE;
+  }
+
+  /** The earliest time at which a query that reached into the slabs has lately begun. */
   long fromMillis() {
-    return fromMillis;
+    return Math.min(fromMillis, formerFromMillis);
   }
 }

@@ -1,172 +1,262 @@
 package io.gridfold.hot;
 
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Hold;
+import io.gridfold.env.OutdatedException;
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Rows;
-import java.util.Arrays;
+import io.gridfold.reading.Cuts;
+import io.gridfold.reading.StoredRows;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One tile's hot index. It begins once the tile is busy with rows that come roughly in order of
- * time, and ends if they leave its range or the node needs its memory. Answers then only take
- * longer. One thread uses it at a time.
+ * The slab way of one tile: its slabs, and while the tile is busy with rows that come roughly in
+ * order of time, the {@link Front} that makes more. It is the only holder of the rows that it has
+ * taken. So a front that must end, because its feed has gone quiet or astray or memory is short,
+ * gives its head's rows back. One thread uses it at a time.
  */
 public final class HotIndex {
-  private static final int SAMPLED_TIMES = 15;
-  private static final long LONGEST_REACH_MILLIS = 1L << 34;
-  private static final long SCATTERED_MILLIS = 1L << 22;
-  private static final long SHORTEST_REACH_MILLIS = 1L << 18;
+  private static final long NEAR_THE_END_MILLIS = 10_000;
 
   final Runnable wake;
-
   private final HotShape shape;
   private final HotMemory memory;
-  private @Nullable Coverage coverage;
-  private long typicalMillis;
+  private final Readers readers;
+  private final Demand demand;
+  private final TileSlabs slabs;
+  private @Nullable Front front;
 
-  /** So many more rows pass before it tries to begin, so that trying costs little for each. */
+  /** Where the feed's bins end. */
+  private long newestMillis;
+
+  private long offeredRows;
+  private long offeredAtCheckpoint;
+
+  /**
+   * So many more rows pass before it tries to begin a front, so that trying costs little for each.
+   */
   private long waitRows;
 
-  /** How long it last waited after an end. It doubles while the index keeps ending soon. */
+  /** How long it last waited after an end. It doubles while fronts keep ending soon. */
   private long restRows;
 
-  /** {@code wake} is called from any thread, when {@link #step} should be. */
-  public HotIndex(HotShape shape, HotMemory memory, Runnable wake) {
+  /**
+   * {@code wake} is called from any thread, when {@link #step} should be. Versions with a slab that
+   * it has let go of stay whole until the hold that {@code lingering} is given has been closed.
+   */
+  public HotIndex(HotShape shape, HotMemory memory, Runnable wake, Consumer<Hold> lingering) {
     this.shape = shape;
     this.memory = memory;
     this.wake = wake;
+    readers = new Readers(memory.pool);
+    demand = new Demand(shape, wake);
+    slabs = new TileSlabs(memory, slab -> close(slab.stored, lingering));
   }
 
-  /** All the rows that it has been given, from some time on, or null if it keeps none. */
-  public @Nullable HotVersion version() {
-    return coverage == null ? null : coverage.version();
-  }
-
-  /** Takes the tile's next rows, which are new to it. */
-  public void add(Rows rows, int from, int until) {
-    if (coverage == null) {
-      long[] times = new long[SAMPLED_TIMES];
-      Arrays.setAll(
-          times, i -> rows.timeMillis()[from + (int) ((long) i * (until - from) / times.length)]);
-      Arrays.sort(times);
-      typicalMillis = times[times.length / 2];
-      // Trying to begin among rows of all times would read every segment, again and again.
-      boolean scattered =
-          times[times.length / 2 + 1] - times[times.length / 2 - 1] > SCATTERED_MILLIS;
-      waitRows = scattered ? Math.max(0, waitRows) : waitRows - (until - from);
-      return;
-    }
+  private static void close(StoredSlab slab, Consumer<Hold> lingering) {
     try {
-      add(coverage, rows, from, until);
-    } catch (BlockPool.FullException e) {
-      end();
+      if (!slab.isSaved()) {
+        lingering.accept(slab.version().hold());
+      }
+    } catch (OutdatedException _) {
+      // Its files have had their time already.
     }
-    BuildScratch.trim(shape);
+    slab.close(OutdatedException::new);
   }
 
-  /** Bins close on the way, so that a bulk load's rows do not pile up in the head. */
-  private void add(Coverage covered, Rows rows, int from, int until) {
-    BuildScratch scratch = BuildScratch.get();
-    int stride = Math.max(shape.binRows() / 8, Math.min(shape.binRows(), 1_024));
-    long mostBins = covered.closedBins() + shape.mostBinsFor(until - from);
-    for (int next = from; next < until; next += stride) {
-      covered.add(scratch.first.set(rows, next, Math.min(until, next + stride)), scratch);
-      report();
-      while (covered.closedBins() <= mostBins
-          && ((memory.mustShrink(this) && covered.dropOldest(scratch))
-              || covered.closeBin(scratch)
-              || (mustCloseEarly(covered) && covered.closeEarly(scratch)))) {
-        report();
-      }
-      if (covered.closedBins() > mostBins
-          || covered.isLost()
-          || covered.headRows() > shape.mostHeadRows()
-          || memory.mustEnd(this)) {
-        end();
-        return;
+  /** Lets go of its memory, for good. Its versions stay as they are. */
+  public void close() {
+    front = null;
+    slabs.close();
+    report();
+  }
+
+  /** Takes the slab files of a checkpoint, before anything else. It reads none. */
+  public void open(List<SlabFile> files, ToLongFunction<SlabFile> lastCuts) {
+    long newestCut = 0;
+    for (List<SlabFile> ofOne : SlabFile.bySlab(files)) {
+      var slab = new TileSlab(new StoredSlab(ofOne, shape, readers));
+      slab.finished = true;
+      slab.lastCut = ofOne.stream().mapToLong(lastCuts).max().orElseThrow();
+      slabs.add(slab);
+      if (slab.lastCut >= newestCut) {
+        newestCut = slab.lastCut;
+        newestMillis = slab.stored.untilMillis();
       }
     }
   }
 
-  /** Large heads are slow to search and to copy. */
-  private boolean mustCloseEarly(Coverage covered) {
-    return covered.headRows() > shape.mostHeadRows() / 2 || memory.mustCloseEarly(this);
+  /** All the rows that it holds. */
+  public HotVersion version() {
+    HeadRows head = front == null ? HeadRows.NONE : front.head();
+    return new HotVersion(
+        slabs.versions(head.ids()),
+        head,
+        front == null ? Cuts.EVER : front.lastCut(),
+        front != null,
+        slabs.memoryFromMillis(),
+        demand);
+  }
+
+  /** Whether it takes rows. */
+  public boolean hasFront() {
+    return front != null;
+  }
+
+  /** Counts rows that have come while it had no front, and says whether it should try to begin. */
+  public boolean isDue(long newRows, long waitingRows) {
+    waitRows -= newRows;
+    return newRows > 0 && waitRows < 0 && waitingRows >= shape.leastRows() && memory.mayBegin();
   }
 
   /**
-   * Begins, shrinks or reaches further back, and says whether there was anything to do. The held
-   * rows must be exactly those that the tile had at its start, and those that were added since.
-   *
-   * @param unsealedRows how many of them a search must scan where there is no index
+   * Begins a front within a box, if the {@link FeedOrder} of the waiting rows allows it. Rows for
+   * the times of a slab are late, however many they are.
    */
-  public boolean step(HeldRows held, long unsealedRows) {
-    if (coverage == null) {
-      return unsealedRows >= shape.leastRows() && waitRows < 0 && memory.mayBegin() && begin(held);
-    }
-    BuildScratch scratch = BuildScratch.get();
-    try {
-      if (memory.mustShrink(this)) {
-        if (!coverage.dropOldest(scratch)) {
-          end();
-        }
-      } else if (!(mustCloseEarly(coverage) && coverage.closeEarly(scratch))
-          && !coverage.rebuild(held, wake, scratch)) {
-        report();
-        return false;
+  public void begin(long[] sampledTimes, Box kept) {
+    waitRows = shape.leastRows();
+    if (FeedOrder.of(sampledTimes) instanceof Box feed) {
+      Box times =
+          slabs
+              .gapAround(feed.untilMillis() - 1)
+              .intersect(kept)
+              .intersect(feed.during(feed.fromMillis(), Box.FOREVER));
+      if (!times.isEmpty()) {
+        front = new Front(shape, memory, readers, times, slabs::add);
+        offeredRows = 0;
+        offeredAtCheckpoint = 0;
       }
-    } catch (BlockPool.FullException e) {
-      end();
     }
-    report();
-    return true;
   }
 
-  /** Takes the time at which its tile ends. The heads of closed tiles would else fill the heap. */
-  public void onTileEnd(long endMillis) {
-    if (coverage != null) {
-      coverage.closeIfFedUntil(endMillis, BuildScratch.get());
+  /** Takes the tile's next rows from one on, which are new to it, or else leaves them. */
+  public void add(StoredRows rows, int from, SideRows left) {
+    int until = rows.rows().size();
+    int next = from;
+    if (front instanceof Front open) {
+      BuildScratch scratch = BuildScratch.get();
+      int stride = Math.max(shape.binRows() / 8, Math.min(shape.binRows(), 1_024));
+      long mostBins = open.closedBins() + shape.mostBinsFor(until - from);
+      offeredRows += until - from;
+      // Bins close on the way, so that a bulk load's rows do not pile up in the head.
+      while (next < until && front != null) {
+        int end = Math.min(until, next + stride);
+        open.take(rows, next, end, left, scratch);
+        next = end;
+        closeBins(open, mostBins, left, scratch);
+      }
+      BuildScratch.trim(shape);
+    }
+    left.add(rows, next, until);
+  }
+
+  /** Says whether there was anything to do. */
+  private boolean closeBins(Front open, long mostBins, SideRows left, BuildScratch scratch) {
+    boolean any = false;
+    report();
+    while (open.closedBins() <= mostBins
+        && ((memory.mustShrink(this) && slabs.dropOldest())
+            || open.closeSettled(scratch)
+            || ((open.isLarge() || memory.mustCloseEarly(this)) && open.shrink(scratch)))) {
+      newestMillis = open.closedUntilMillis();
+      any = true;
       report();
     }
-  }
-
-  /** Lets go of its memory. */
-  public void end() {
-    if (coverage != null) {
-      coverage.end(BuildScratch.get());
-      long most = 2L * shape.mostHeadRows();
-      restRows = coverage.offeredRows() > 2 * most ? 0 : restRows;
-      restRows = Math.clamp(2 * restRows, most / 8, most);
+    if (open.closedBins() > mostBins
+        || open.isLost()
+        || open.headRows() > shape.mostHeadRows()
+        || memory.mustEnd(this)) {
+      endFront(left);
+      long most = shape.mostHeadRows();
+      restRows = Math.clamp(offeredRows > 2 * most ? 0 : 2 * restRows, most / 64, most);
+      waitRows = restRows;
+      return true;
     }
-    coverage = null;
-    waitRows = restRows;
-    report();
+    return any;
   }
 
-  private boolean begin(HeldRows held) {
-    waitRows = shape.mostHeadRows() / 16;
-    // It stops short of times that are full already, such as those of a misdated backfill.
-    long untilMillis = Box.FOREVER;
-    for (long reach = LONGEST_REACH_MILLIS;
-        held.count(typicalMillis, untilMillis) > shape.mostHeadRows() / 8;
-        reach /= 4) {
-      if (reach < SHORTEST_REACH_MILLIS) {
-        return false;
+  /**
+   * Drops, loads or shrinks as the node's memory and the queries ask, and says whether there was
+   * anything to do. The tile needs no rows outside the box.
+   */
+  public boolean step(Box kept, SideRows left, Consumer<DamagedFileException> onDamage) {
+    boolean any = slabs.forgetGone();
+    if (slabs.finishLoad(onDamage)) {
+      any = true;
+      report();
+      memory.endLoad();
+    }
+    if (front instanceof Front open) {
+      any |= tend(open, kept, left);
+    }
+    long reachMillis = Math.max(kept.fromMillis(), newestMillis - shape.spanMillis());
+    report();
+
+    if ((memory.mustShrink(this) || slabs.isDroppableBy(reachMillis)) && slabs.dropOldest()) {
+      report();
+      return true;
+    }
+    slabs.beginLoad(Math.max(demand.fromMillis(), reachMillis), reachMillis, this);
+    return any;
+  }
+
+  private boolean tend(Front open, Box kept, SideRows left) {
+    if (open.hasMuchBefore(kept.fromMillis())) {
+      open.finish();
+      return true;
+    }
+    return memory.mustCloseEarly(this)
+        && closeBins(
+            open, open.closedBins() + shape.mostBinsFor(open.headRows()), left, BuildScratch.get());
+  }
+
+  /**
+   * Call it just before a checkpoint takes its version. The front ends if the feed has gone quiet,
+   * or has come to the end of the tile's box, since heads would else fill the heap.
+   */
+  public void onCheckpoint(Box kept, SideRows left) {
+    if (front instanceof Front open) {
+      long endMillis = kept.untilMillis();
+      boolean over =
+          endMillis < Box.FOREVER
+              && open.head().head().lastMillis() >= endMillis - NEAR_THE_END_MILLIS;
+      if (over || offeredRows - offeredAtCheckpoint <= shape.leastRows() / 16) {
+        long mostBins = open.closedBins() + shape.mostBinsFor(open.headRows());
+        while (open.closedBins() < mostBins
+            && open.headRows() > shape.leastHeadRows()
+            && open.closeIfRoom(Box.FOREVER, BuildScratch.get())) {}
+        endFront(left);
       }
-      untilMillis = typicalMillis + reach;
     }
-    // A new tile is taken whole, or every query would search the segments for its first moments.
-    long earliest = Math.max(0, typicalMillis - shape.spanMillis());
-    long fromMillis =
-        held.count(earliest, typicalMillis) > shape.mostHeadRows() / 8 ? typicalMillis : earliest;
-    var rows = new Columns();
-    held.read(fromMillis, untilMillis, rows);
-    var begun = new Coverage(shape, memory, fromMillis, untilMillis, restRows);
-    begun.add(rows, BuildScratch.get());
-    coverage = begun;
+    offeredAtCheckpoint = offeredRows;
+    demand.age();
+    slabs.age();
+  }
+
+  private void endFront(SideRows left) {
+    if (front instanceof Front open) {
+      open.finish();
+      open.head()
+          .scan(Box.ALL)
+          .forEachRemaining(rows -> left.add(StoredRows.of(rows, open.lastCut()), 0, rows.size()));
+    }
+    front = null;
     report();
-    return true;
   }
 
   private void report() {
-    memory.report(this, coverage == null ? HotMemory.Use.NONE : coverage.use());
+    long frontBytes = front == null ? 0 : front.heapBytes();
+    memory.report(
+        this,
+        new HotMemory.Use(
+            slabs.sum(StoredSlab::poolBytes),
+            slabs.sum(StoredSlab::heapBytes) + frontBytes,
+            frontBytes,
+            slabs.sum(slab -> slab.files().isEmpty() ? slab.poolBytes() : slab.unsavedBytes()),
+            slabs.droppableFromMillis(),
+            newestMillis,
+            demand.fromMillis()));
   }
 }

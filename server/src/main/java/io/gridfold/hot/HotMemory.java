@@ -1,69 +1,96 @@
 package io.gridfold.hot;
 
+import io.gridfold.env.Meters;
+import io.gridfold.reading.Box;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory of a node's hot indexes. Once the pool is nearly full, or their share of the heap is,
- * the index with the least recently written bins is asked to drop those. Any thread may call it.
+ * the index with the oldest bins that are in a file is asked to drop those. Any thread may call it.
  */
 public final class HotMemory {
-  /** What an index takes, its heads' part of the heap, and when its oldest bins were written. */
-  record Use(long poolBytes, long heapBytes, long headBytes, long oldestUsedAt) {
-    static final Use NONE = new Use(0, 0, 0, 0);
+  /**
+   * What an index takes and needs.
+   *
+   * @param frontBytes the part of the heap that its head and its table of sensors take
+   * @param unsavedBytes the part of the pool that only a checkpoint can make droppable
+   * @param droppableFromMillis when the oldest bins that it could drop begin, or else for ever
+   * @param newestMillis where its feed's bins end
+   * @param wantedFromMillis the earliest time that queries have lately asked for
+   */
+  record Use(
+      long poolBytes,
+      long heapBytes,
+      long frontBytes,
+      long unsavedBytes,
+      long droppableFromMillis,
+      long newestMillis,
+      long wantedFromMillis) {
+    static final Use NONE = new Use(0, 0, 0, 0, Box.FOREVER, 0, Box.FOREVER);
   }
+
+  /** What the indexes count. */
+  record Counters(
+      LongConsumer bytes, LongConsumer splits, LongConsumer drops, LongConsumer loads) {}
 
   final BlockPool pool;
   final Executor background;
-
-  private final BooleanSupplier hurried;
+  final Counters counters;
   private final long mostHeapBytes;
-  private final LongConsumer bytesGauge;
-  private final LongConsumer splitsCounter;
   private final Map<HotIndex, Use> uses = new LinkedHashMap<>();
+  private final Set<HotIndex> waitingToLoad = new LinkedHashSet<>();
   private long poolBytes;
   private long heapBytes;
-  private long headBytes;
-  private long clock;
-  private boolean rebuilding;
+  private long frontBytes;
+  private long unsavedBytes;
+  private int fronts;
+  private boolean loading;
   private boolean allowed = true;
 
   /** A block has found no hole, and nothing has been dropped since. */
   private boolean lacksRoom;
 
-  public HotMemory(
-      Executor background,
-      BooleanSupplier hurried,
-      long mostPoolBytes,
-      long mostHeapBytes,
-      LongConsumer bytesGauge,
-      LongConsumer splitsCounter) {
+  public HotMemory(Executor background, long mostPoolBytes, long mostHeapBytes, Meters meters) {
     this.background = background;
-    this.hurried = hurried;
     this.mostHeapBytes = mostHeapBytes;
-    this.bytesGauge = bytesGauge;
-    this.splitsCounter = splitsCounter;
     pool = new BlockPool(mostPoolBytes);
-  }
-
-  /** Counts the bins that the node's indexes have closed. */
-  synchronized long tick() {
-    return ++clock;
+    counters =
+        new Counters(
+            meters.gauge("gridfold_hot_bytes", "Memory held by the slabs of recent rows"),
+            meters.counter("gridfold_cell_splits_total", "Cells split in two"),
+            meters.counter(
+                "gridfold_slab_drops_total", "Groups of bins that were dropped from memory"),
+            meters.counter(
+                "gridfold_slab_loads_total", "Ranges of bins that were loaded from files"));
   }
 
   void onSplits(int splits) {
-    splitsCounter.accept(splits);
+    counters.splits.accept(splits);
+  }
+
+  public synchronized long heapBytes() {
+    return heapBytes;
+  }
+
+  /** Whether bins that are in no file take room that is needed. */
+  public synchronized boolean needsCheckpoint() {
+    return unsavedBytes > pool.capacityBytes / 2
+        || (unsavedBytes > 0 && isOver() && oldest() == null);
   }
 
   /** An index that uses nothing is forgotten. */
   synchronized void report(HotIndex index, Use use) {
     Use before = uses.getOrDefault(index, Use.NONE);
-    if (use.equals(Use.NONE)) {
+    if (use.poolBytes == 0 && use.heapBytes == 0) {
       uses.remove(index);
     } else {
       uses.put(index, use);
@@ -71,84 +98,93 @@ public final class HotMemory {
     lacksRoom &= use.poolBytes >= before.poolBytes && !uses.isEmpty();
     poolBytes += use.poolBytes - before.poolBytes;
     heapBytes += use.heapBytes - before.heapBytes;
-    headBytes += use.headBytes - before.headBytes;
-    bytesGauge.accept(poolBytes);
-    if (isOver() && !oldest().equals(index)) {
-      oldest().wake.run();
+    frontBytes += use.frontBytes - before.frontBytes;
+    unsavedBytes += use.unsavedBytes - before.unsavedBytes;
+    fronts += Long.signum(use.frontBytes) - Long.signum(before.frontBytes);
+    counters.bytes.accept(poolBytes);
+    if (isOver() && oldest() instanceof HotIndex other && !other.equals(index)) {
+      other.wake.run();
     }
-    if (areHeadsOver() && !mustCloseEarly(index)) {
-      least(each -> -each.headBytes).wake.run();
+    if (areFrontsOver() && use.frontBytes > before.frontBytes && !mustCloseEarly(index)) {
+      least(each -> -each.frontBytes).wake.run();
     }
   }
 
   /** The holes may all be too small, however many bytes are free. */
   synchronized void onNoRoom() {
-    if (!uses.isEmpty()) {
-      lacksRoom = true;
-      oldest().wake.run();
+    lacksRoom = !uses.isEmpty();
+    if (oldest() instanceof HotIndex index) {
+      index.wake.run();
     }
   }
 
-  /** Heads grow with a feed's disorder, and dropping slabs would not shrink them. */
+  /**
+   * Fronts grow with a feed's disorder and its sensors, and dropping bins would not shrink them.
+   */
   synchronized boolean mustCloseEarly(HotIndex index) {
-    return areHeadsOver() && hasMuchOfTheHeads(index);
+    return areFrontsOver() && hasMuchOfTheFronts(index);
   }
 
   /** Closing early has not been enough. */
   synchronized boolean mustEnd(HotIndex index) {
-    return headBytes > mostHeapBytes / 3 * 2 && hasMuchOfTheHeads(index);
+    return frontBytes > mostHeapBytes / 8 * 7 && hasMuchOfTheFronts(index);
   }
 
-  private boolean hasMuchOfTheHeads(HotIndex index) {
-    return uses.getOrDefault(index, Use.NONE).headBytes * uses.size() >= headBytes;
+  private boolean hasMuchOfTheFronts(HotIndex index) {
+    return uses.getOrDefault(index, Use.NONE).frontBytes * fronts >= frontBytes;
   }
 
-  private boolean areHeadsOver() {
-    return headBytes > mostHeapBytes / 2;
+  private boolean areFrontsOver() {
+    return frontBytes > mostHeapBytes / 4 * 3;
   }
 
   synchronized boolean mustShrink(HotIndex index) {
-    return isOver() && oldest().equals(index);
+    return isOver() && index.equals(oldest());
   }
 
-  /** The rest of the pool is for holes, and for what is added before a slab has been dropped. */
+  /** The rest of the pool is for holes, and for what is added before bins have been dropped. */
   private boolean isOver() {
     return lacksRoom || poolBytes > pool.capacityBytes / 32 * 31 || heapBytes > mostHeapBytes;
   }
 
-  /** An index that has begun goes on. */
+  /** A front that has begun goes on. */
   public synchronized void allowBeginning(boolean allow) {
     allowed = allow;
   }
 
   /** Slabs fill the heap's share in the end, so they do not count: the oldest will make room. */
   synchronized boolean mayBegin() {
-    return allowed && pool.capacityBytes > 0 && headBytes <= mostHeapBytes / 3 * 2;
+    return allowed && pool.capacityBytes > 0 && !areFrontsOver();
   }
 
   /**
-   * One rebuild runs at a time, so that they leave the node its cores, only into spare room, and
-   * not while the feed waits for seals.
+   * Returns how many bytes an index may load. Unless that is none, it has the turn until {@link
+   * #endLoad}. One load runs at a time, and only into spare room.
    */
-  synchronized boolean mayRebuild() {
-    return !rebuilding
-        && !hurried.getAsBoolean()
-        && poolBytes <= pool.capacityBytes / 5 * 4
-        && heapBytes <= mostHeapBytes / 4 * 3;
+  synchronized long beginLoad(HotIndex index) {
+    long roomBytes = pool.capacityBytes / 8 * 7 - poolBytes;
+    if (roomBytes <= 0 || heapBytes > mostHeapBytes / 8 * 7 || lacksRoom) {
+      return 0;
+    }
+    if (loading) {
+      waitingToLoad.add(index);
+      return 0;
+    }
+    loading = true;
+    return roomBytes;
   }
 
-  synchronized boolean beginRebuild() {
-    boolean may = mayRebuild();
-    rebuilding |= may;
-    return may;
+  synchronized void endLoad() {
+    loading = false;
+    List<HotIndex> woken = List.copyOf(waitingToLoad);
+    waitingToLoad.clear();
+    woken.forEach(index -> index.wake.run());
   }
 
-  synchronized void endRebuild() {
-    rebuilding = false;
-  }
-
-  private HotIndex oldest() {
-    return least(Use::oldestUsedAt);
+  /** Null if no index has bins to drop. */
+  private @Nullable HotIndex oldest() {
+    HotIndex index = uses.isEmpty() ? null : least(Use::droppableFromMillis);
+    return uses.getOrDefault(index, Use.NONE).droppableFromMillis < Box.FOREVER ? index : null;
   }
 
   private HotIndex least(ToLongFunction<Use> measure) {

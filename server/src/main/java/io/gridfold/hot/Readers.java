@@ -14,7 +14,6 @@ final class Readers {
   static final class Epoch {
     private final AtomicInteger holds;
     private List<Block> retired = List.of();
-    private long droppedUntilMillis;
     private @Nullable Epoch next;
 
     private Epoch(int holds) {
@@ -25,8 +24,6 @@ final class Readers {
   final BlockPool pool;
 
   private volatile Epoch present = new Epoch(1);
-  private volatile long droppedUntilMillis;
-  private volatile long unreadUntilMillis;
 
   Readers(BlockPool pool) {
     this.pool = pool;
@@ -45,24 +42,8 @@ final class Readers {
   void leave(Epoch entered) {
     for (Epoch epoch = entered; epoch != null && epoch.holds.decrementAndGet() == 0; ) {
       epoch.retired.forEach(pool::free);
-      unreadUntilMillis = epoch.droppedUntilMillis;
       epoch = epoch.next;
     }
-  }
-
-  /** A search that has entered must read no rows before this time, however old its version. */
-  long droppedUntilMillis() {
-    return droppedUntilMillis;
-  }
-
-  /** Every search that might have read rows before this time has left. */
-  long unreadUntilMillis() {
-    return unreadUntilMillis;
-  }
-
-  /** Call it before the blocks of those times are retired. */
-  void dropUntil(long millis) {
-    droppedUntilMillis = millis;
   }
 
   /** A search that begins now must have no way to these blocks. */
@@ -70,7 +51,6 @@ final class Readers {
     Epoch ending = present;
     var next = new Epoch(2);
     ending.retired = blocks;
-    ending.droppedUntilMillis = droppedUntilMillis;
     ending.next = next;
     present = next;
     leave(ending);

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A place that is asked for again and again. Slabs keep its totals under its slot, and it keeps
- * those of the heads until their next rows come. Any thread may use it.
+ * those of the head until its next rows come. Any thread may use it.
  */
 final class SavedBox {
   /** Its totals in one view of a head. */
@@ -17,7 +17,7 @@ final class SavedBox {
   /** No other box of its index has had this number. */
   final long serial;
 
-  final @Nullable InHead[] heads = new InHead[Lanes.MOST];
+  @Nullable InHead head;
 
   /** How much it has been asked for lately. */
   int uses = 1;

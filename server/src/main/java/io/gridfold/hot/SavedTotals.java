@@ -19,7 +19,7 @@ final class SavedTotals {
   private static final int BEST = 3;
   private static final int HIGH_HALVES = 5;
 
-  /** A flood's lanes make many slabs with no more bins than this, whose arrays are short. */
+  /** A jumpy feed makes many slabs with no more bins than this, whose arrays are short. */
   private static final int FEW_BINS = 16;
 
   /** The first word is the serial number of the box. */

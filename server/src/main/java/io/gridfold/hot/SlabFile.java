@@ -2,6 +2,7 @@ package io.gridfold.hot;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Hold;
+import io.gridfold.env.Mappable;
 import io.gridfold.reading.Box;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.SoftReference;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * {@link SlabDirectory}, the {@link FileSensors}, the blocks as memory has them, and a {@link
  * SlabOutline}. It is mapped when it is first read. Any thread may call it.
  */
-public final class SlabFile {
+public final class SlabFile implements Mappable {
   /** Where a file's bytes are. */
   public interface Source {
     /** For errors. */
@@ -123,18 +124,19 @@ public final class SlabFile {
   }
 
   /** A range of those, which the disk is told to fetch. */
+  @Override
   public MemorySegment bytes(long from, long length) {
     Pages pages = mapped().pages;
     pages.announceBytes(from, from + length);
     return pages.file().asSlice(from, length);
   }
 
-  /** Lets go of the mapping, which ends once no reader has it either. */
+  @Override
   public void unmap() {
     mapped = null;
   }
 
-  /** Maps the file for good, so that it outlives its name. */
+  @Override
   public synchronized void keepMapped() {
     kept = mapped();
   }

@@ -2,6 +2,7 @@ package io.gridfold.reading;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Iterator;
 
 /** Rows out of a store, and by which cut each had been stored. */
 public record StoredRows(Rows rows, Cuts cuts) {
@@ -9,6 +10,21 @@ public record StoredRows(Rows rows, Cuts cuts) {
 
   public static StoredRows of(Rows rows, long cut) {
     return new StoredRows(rows, Cuts.of(cut, rows.size()));
+  }
+
+  /** The same for each of some batches. */
+  public static Iterator<StoredRows> of(Iterator<Rows> batches, long cut) {
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return batches.hasNext();
+      }
+
+      @Override
+      public StoredRows next() {
+        return of(batches.next(), cut);
+      }
+    };
   }
 
   /** For another node. These bytes are never stored. */

@@ -1,8 +1,8 @@
 package io.gridfold.store;
 
-import io.gridfold.cell.Run;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Hold;
+import io.gridfold.env.Mappable;
 import io.gridfold.env.Turn;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -25,10 +25,10 @@ public record Checkpoint(long cut, byte[] manifest, List<File> files, Supplier<H
   }
 
   /** An immutable file, named within the tile's folder. */
-  public record File(String name, long bytes, Run run) {
+  public record File(String name, long bytes, Mappable body) {
     /** May block on the disk, and may meet damage. */
     public MemorySegment contents(long from, long length) {
-      return run.bytes(from, length);
+      return body.bytes(from, length);
     }
 
     /** Writes and syncs it, and returns its CRC32C. Blocks on the disk. */

@@ -2,7 +2,6 @@ package io.gridfold.store;
 
 import io.gridfold.cell.Arrivals;
 import io.gridfold.cell.Filter;
-import io.gridfold.cell.Part;
 import io.gridfold.cell.RowSet;
 import io.gridfold.cell.Sieve;
 import io.gridfold.cell.Tail;
@@ -15,38 +14,43 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.StoredRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A tile's newest version, and the set that grows it. The writer adds rows and the background jobs
- * rearrange them; the lock is held only to swap versions. The open rows belong to the writer while
- * it is adding, and to the lock otherwise.
+ * rearrange them; the lock is held only to swap versions. The open arrivals belong to the writer
+ * while it is adding, and to the lock otherwise.
  */
 final class Contents {
   /**
-   * A checkpoint that has been asked for, which holds the segments and these tails. It is {@code
-   * settled} once their rows have all been folded.
+   * A checkpoint that has been asked for, which holds the rows that had been added to these tails.
    *
-   * @param partway it holds some rows of the next cut, so no manifest may name its segments yet
-   * @param offeredRows the {@link Sieve}'s count at the mark, up to which it forgets after the seal
+   * @param partway it holds some rows of the next cut, so no manifest may name its files yet
    */
-  record Mark(
-      long cut,
-      boolean partway,
-      List<? extends Part> parts,
-      long offeredRows,
-      boolean settled,
-      CompletableFuture<Checkpoint> result) {}
+  record Mark(long cut, boolean partway, Tails tails, CompletableFuture<Checkpoint> result) {}
+
+  /**
+   * Where a mark's rows are once they, and no others, have all been folded.
+   *
+   * @param sievedRows none of the first so many rows that met the {@link Sieve} is in the head, so
+   *     it may forget those after the seal
+   */
+  record Settled(List<Tail> side, HotVersion hot, long sievedRows) {}
 
   /** A large add makes tails of this many times the usual size, so that it has fewer to search. */
   private static final int BULK_FACTOR = 16;
 
   /** Slices with fewer rows than this, on average, are joined before they are searched for. */
   private static final int WORTH_A_BATCH = 128;
+
+  private static final int PASSING_ROWS = Rows.batchSize(1 << 15);
 
   /** With its index, and a sensor of the usual length. */
   private static final int TAIL_BYTES_A_ROW = 58;
@@ -55,6 +59,7 @@ final class Contents {
   final Locators locators;
 
   private final NodeStores node;
+  private final Job folding;
   private final Sieve sieve = new Sieve();
   private volatile Version version;
 
@@ -71,25 +76,27 @@ final class Contents {
   private @Nullable RowSet open;
   private @Nullable CompletableFuture<Checkpoint> wanted;
   private @Nullable Mark mark;
+  private @Nullable Settled settled;
+  private volatile boolean closed;
 
-  Contents(NodeStores node, long cut, List<Segment> segments) {
+  Contents(NodeStores node, long cut, List<TileFile> files, HotVersion hot, Job folding) {
     this.node = node;
+    this.folding = folding;
     this.cut = cut;
     StoreSettings settings = node.settings;
     batchRows =
         Rows.batchSize(Math.min(BULK_FACTOR * settings.tailRows(), settings.segmentRows() / 16));
+    var segments = new Segments(files);
     segments.forEach(segment -> node.totalsCache.enroll(segment.run()));
     version =
         new Version(
             node.totalsCache,
             new TilePieces(node.pieceMemory, settings.leafRows()),
-            new Segments(segments),
-            List.of(),
-            null,
-            null,
-            0,
-            0);
-    own = version.hold();
+            settings.tailRows(),
+            segments,
+            hot,
+            Tails.NONE);
+    own = segments.hold();
     locators = new Locators(node.mappings);
   }
 
@@ -117,29 +124,43 @@ final class Contents {
     try (var _ = before.hold) {
       // Whatever can meet damage comes first, so that an add is whole or not at all.
       var batches = new ArrayDeque<>(batches(offered));
+      List<Tail> tails = before.version.tails().all();
       for (Arrivals batch : batches) {
         DamagedFileException.whileMapped(() -> {
-          batch.markHeldIn(before.version.closed().reversed(), before.filters);
+          batch.markHeldIn(tails, before.filters);
+          before.version.hot().markHeld(batch);
           locators.markHeld(before.version.segments().reaching(batch.firstMillis()), batch);
           return batch;
         });
       }
-      var closed = new ArrayList<Tail>();
+      var grown = new ArrayList<Tail>();
       int newRows = 0;
       // Each batch is let go once it is copied, or a large add would hold its rows three times.
       for (int from = 0; batches.poll() instanceof Arrivals batch; from += batch.size()) {
-        newRows += append(batch, cuts.range(from, from + batch.size()), before.version, closed);
+        newRows += append(batch, cuts.range(from, from + batch.size()), before.version, grown);
       }
-      Tail tail = open == null ? null : open.tail();
+      if (open != null) {
+        grown.add(open.tail());
+      }
       synchronized (this) {
         cut = ends ? newCut : cut;
         partway = !ends;
-        version = version.withTails(closed, tail, newRows);
+        version = version.with(version.tails().added(grown, newRows, sieve.offered()));
         return version;
       }
     } finally {
       endAdd();
     }
+  }
+
+  /** Takes rows of the checkpoint's head, before any are added. */
+  synchronized void restore(StoredRows head) {
+    var batch = new Arrivals(head.rows());
+    batch.markHeldIn(List.of(), sieve.offer(batch.size()));
+    var grown = new ArrayList<Tail>();
+    int rows = append(batch, head.cuts(), version, grown);
+    grown.add(Objects.requireNonNull(open).tail());
+    version = version.with(version.tails().added(grown, rows, sieve.offered()));
   }
 
   /** A version, and as of the same moment the filters that hold its rows in memory. */
@@ -180,13 +201,12 @@ final class Contents {
   }
 
   /** Returns how many of the rows were new. */
-  private int append(Arrivals batch, Cuts cuts, Version before, List<Tail> closed) {
-    int tailRows = node.settings.tailRows();
-    if (open != null && open.size() + batch.size() > tailRows) {
-      closed.add(open.tail());
+  private int append(Arrivals batch, Cuts cuts, Version before, List<Tail> full) {
+    if (open != null && open.size() + batch.size() > tailRows(before)) {
+      full.add(open.tail());
       open = null;
     }
-    closed.forEach(tail -> tail.markHeld(batch));
+    full.forEach(tail -> tail.markHeld(batch));
     if (open == null && batch.areAllHeld()) {
       // An empty set is in no version, so nothing would count its memory.
       node.repeatedRows.accept(batch.size());
@@ -205,14 +225,22 @@ final class Contents {
    * rows that are still in memory, so a tile that has gone quiet sets nothing aside.
    */
   private int spareRows(Version now) {
-    return (int) Math.min(node.settings.tailRows(), now.rowsInTails() * 5 / 4);
+    return (int) Math.min(tailRows(now), now.rowsInTails() * 5 / 4);
+  }
+
+  /** Rows that are soon divided only pass through, so their tails are small. */
+  private int tailRows(Version now) {
+    int most = node.settings.tailRows();
+    return now.hot().hasFront() ? Math.min(most, PASSING_ROWS) : most;
   }
 
   /** The memory that adding so many rows would set aside for later ones, at most. */
-  long spareBytes(long rows) {
+  synchronized long spareBytes(long rows) {
     Version now = version;
     long room = spareRows(now);
-    if (now.open() instanceof Tail tail && tail.rows() + rows <= node.settings.tailRows()) {
+    List<Tail> arrivals = now.tails().arrivals();
+    if (open != null && !arrivals.isEmpty() && arrivals.getLast().rows() + rows <= tailRows(now)) {
+      Tail tail = arrivals.getLast();
       room = tail.rows() + rows <= tail.contents().timeMillis().length ? 0 : tail.rows();
     }
     return room * TAIL_BYTES_A_ROW;
@@ -231,59 +259,71 @@ final class Contents {
     if (adding || wanted == null) {
       return;
     }
-    Tail tail = version.open();
-    version = version.withTails(tail == null ? List.of() : List.of(tail), null, 0);
     open = null;
-    mark = new Mark(cut, partway, version.closed(), sieve.offered(), false, wanted);
+    mark = new Mark(cut, partway, version.tails(), wanted);
     wanted = null;
   }
 
-  /** The newest version and the mark, as of one moment. */
-  record Snapshot(Version version, @Nullable Mark mark) {}
+  /** The newest version and the checkpoint that is under way, as of one moment. */
+  record Snapshot(Version version, @Nullable Mark mark, @Nullable Settled settled) {}
 
   synchronized Snapshot snapshot() {
-    return new Snapshot(version, mark);
+    return new Snapshot(version, mark, settled);
   }
 
-  /** Only the folding job calls it. */
-  synchronized void settle(Mark folded) {
-    mark =
-        new Mark(
-            folded.cut(),
-            folded.partway(),
-            folded.parts(),
-            folded.offeredRows(),
-            true,
-            folded.result());
+  /**
+   * Says that the index and the side tails have just the marked rows. Only the folding job calls
+   * it.
+   */
+  synchronized void settle(long sievedRows) {
+    settled = new Settled(version.tails().side(), version.hot(), sievedRows);
   }
 
-  /** Ends a mark whose rows are all in segments now. */
-  synchronized void clearSealedMark(Mark sealed) {
-    sieve.forget(sealed.offeredRows());
-    mark = null;
+  /** Ends a mark whose rows are all in files now. */
+  synchronized void clearSealedMark(Settled sealed) {
+    sieve.forget(sealed.sievedRows);
+    clearMark();
   }
 
   synchronized void clearMark() {
     mark = null;
+    settled = null;
   }
 
-  /** Takes an index that has been given so many more rows. Only the folding job calls it. */
-  synchronized void folded(@Nullable HotVersion hot, int rows) {
-    version = version.withHot(hot, rows);
+  /** Takes the same readings in another arrangement. Only the folding job calls it. */
+  synchronized void divided(HotVersion hot, UnaryOperator<Tails> change) {
+    version = version.with(version.segments(), hot.refreshed(), change.apply(version.tails()));
   }
 
-  /** Takes new segments, in place of the old ones and of some parts in memory. */
-  synchronized void sealed(List<? extends Part> gone, List<Segment> segments) {
-    version = version.withSegments(segments, gone);
-    Hold replaced = own;
-    own = version.hold();
-    node.mappings.closeLater(replaced);
+  /** Takes the same readings in other tails. Only the folding job calls it. */
+  synchronized void change(UnaryOperator<Tails> change) {
+    version = version.with(change.apply(version.tails()));
   }
 
-  /** Lets go of the files. Only the disk job calls it. */
+  /** Takes new files, in place of the old ones and of so many side tails, and tells the slabs. */
+  synchronized void sealed(int tails, List<TileFile> files, List<Runnable> news) {
+    var segments = new Segments(files);
+    node.mappings.closeLater(own);
+    own = segments.hold();
+    news.forEach(Runnable::run);
+    version = version.with(segments, version.hot().refreshed(), version.tails().sealed(tails));
+    if (!news.isEmpty()) {
+      folding.run();
+    }
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /**
+   * Lets go of the files, and has the folding job let go of the memory. The disk job calls it last.
+   */
   synchronized void close() {
     node.mappings.closeLater(own);
     own = Hold.NONE;
     locators.close();
+    closed = true;
+    folding.run();
   }
 }

@@ -3,7 +3,10 @@ package io.gridfold.store;
 import io.gridfold.cell.Run;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
+import io.gridfold.env.Mappable;
+import io.gridfold.hot.TileSlab;
 import io.gridfold.reading.Box;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +27,7 @@ final class DiskWork {
   private final Contents contents;
   private final Sealer sealer;
   private final Regrouping regrouping;
+  private final SlabUpkeep slabs;
   private final Folder folder;
   private final Consumer<DamagedFileException> onDamage;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -51,6 +55,7 @@ final class DiskWork {
     sealer = new Sealer(node, contents, folder, manifest);
     this.folder = folder;
     regrouping = new Regrouping(node, folder, sealer);
+    slabs = new SlabUpkeep(node, folder, sealer);
     job = new Job(node.background, this::step);
   }
 
@@ -89,6 +94,7 @@ final class DiskWork {
       onDamage.accept(e);
     }
     regrouping.end();
+    slabs.end();
     return true;
   }
 
@@ -96,11 +102,13 @@ final class DiskWork {
     Contents.Snapshot now = contents.snapshot();
     Contents.Mark mark = now.mark();
     if (mark != null) {
-      return mark.settled() && node.withRoomFor(mark.parts(), job, () -> seal(mark));
+      return now.settled() instanceof Contents.Settled rows
+          && node.withRoomFor(rows.side(), job, () -> seal(mark, rows));
     }
     if (closing) {
       now.version().segments().forEach(segment -> node.filters.forget(segment.run()));
       regrouping.end();
+      slabs.end();
       folder.close();
       contents.close();
       closed.complete(null);
@@ -118,24 +126,35 @@ final class DiskWork {
    * spilled.
    */
   private boolean dropOutside(Version version, Box kept) {
-    if (kept.equals(stalled ? droppedTo : trimmedTo) || regrouping.isUnderWay()) {
+    if (kept.equals(stalled ? droppedTo : trimmedTo)
+        || regrouping.isUnderWay()
+        || slabs.isDissolving()) {
       return false;
     }
     droppedTo = kept;
-    List<Run> outside =
-        version.segments().stream()
-            .filter(segment -> !folder.isSpilled(segment))
-            .map(Segment::run)
-            .filter(run -> !run.bounds().overlaps(kept))
-            .toList();
-    if (!outside.isEmpty()) {
-      sealer.drop(outside);
-      stalled = false;
+    var files = new ArrayList<Mappable>();
+    version.segments().stream()
+        .filter(segment -> !folder.isSpilled(segment) && !segment.run().bounds().overlaps(kept))
+        .forEach(segment -> files.add(segment.run()));
+    if (version.segments().head() instanceof HeadFile head
+        && head.untilMillis() <= kept.fromMillis()) {
+      files.add(head);
     }
-    return !outside.isEmpty();
+    List<TileSlab> ended =
+        version.hot().slabs().stream()
+            .filter(slab -> slab.finished() && !slab.rows().bounds().overlaps(kept))
+            .map(TileSlab.At::slab)
+            .toList();
+    if ((files.isEmpty() && ended.isEmpty()) || sealer.durable() == null) {
+      return false;
+    }
+    sealer.swap(files, ended, List.of());
+    node.compactions.accept(1);
+    stalled = false;
+    return true;
   }
 
-  private void seal(Contents.Mark mark) {
+  private void seal(Contents.Mark mark, Contents.Settled rows) {
     if (closed.isDone()) {
       contents.clearMark();
       mark.result().completeExceptionally(new IllegalStateException("the store is closed"));
@@ -143,14 +162,14 @@ final class DiskWork {
     }
     Checkpoint checkpoint;
     try {
-      checkpoint = sealer.seal(mark, contents.retained());
+      checkpoint = sealer.seal(mark, rows, contents.retained());
     } catch (DiskFullException | DamagedFileException e) {
       contents.clearMark();
       mark.result().completeExceptionally(e);
       throw e;
     }
     stalled = false;
-    contents.clearSealedMark(mark);
+    contents.clearSealedMark(rows);
     mark.result().complete(checkpoint);
   }
 
@@ -162,7 +181,7 @@ final class DiskWork {
     folder.sweepAgain();
     try {
       node.scrubbedBytes.accept(
-          asked.scrub.step(folder, sealer.durable(), version.segments(), asked.bytes));
+          asked.scrub.step(folder, sealer.durable(), version.segments().files, asked.bytes));
     } finally {
       asked.ended.complete(null);
     }
@@ -173,11 +192,15 @@ final class DiskWork {
     if (regrouping.isUnderWay()) {
       return regrouping.step(job);
     }
+    boolean stepped = slabs.step(version.hot(), kept, job);
+    if (stepped || slabs.isDissolving()) {
+      return stepped;
+    }
     List<Run> all = version.segments().stream().map(Segment::run).toList();
     List<Run> workable = all.stream().filter(node.policy::mayRewrite).toList();
     if (!kept.equals(trimmedTo)) {
       for (Run run : workable) {
-        if (worthTrimming(run, kept)) {
+        if (isWorthTrimming(run.rowsIn(kept), run.rows())) {
           return compact(List.of(run), kept);
         }
       }
@@ -202,9 +225,9 @@ final class DiskWork {
     return regrouping.begin(version.segments(), kept);
   }
 
-  /** Whether enough of a segment lies outside a box to pay for rewriting it. */
-  private static boolean worthTrimming(Run run, Box kept) {
-    return 4L * run.rowsIn(kept) <= 3L * run.rows();
+  /** Whether enough of a file lies outside the tile's box to pay for rewriting it. */
+  static boolean isWorthTrimming(long rowsInside, long rows) {
+    return 4 * rowsInside <= 3 * rows;
   }
 
   private boolean compact(List<Run> runs, Box kept) {

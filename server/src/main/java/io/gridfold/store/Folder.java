@@ -8,6 +8,9 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.FileCheck;
+import io.gridfold.hot.HotVersion;
+import io.gridfold.hot.SlabFile;
+import io.gridfold.reading.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -16,12 +19,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A tile's files: immutable segments, and the manifest whose renaming commits them. One thread uses
- * it at a time: the one that opens the store, then the store's disk job.
+ * A tile's files: immutable ones, and the manifest whose renaming commits them. One thread uses it
+ * at a time: the one that opens the store, then the store's disk job.
  */
 final class Folder {
 
@@ -34,8 +40,8 @@ final class Folder {
   /** Files that no manifest on the disk can name. */
   private final List<String> uncommitted = new ArrayList<>();
 
-  /** The segments that are in use, by their files' numbers. */
-  private final Map<Long, Segment> opened = new TreeMap<>();
+  /** The files that are in use, by their numbers. */
+  private final Map<Long, TileFile> opened = new TreeMap<>();
 
   /** The numbers of the files of a regrouping that is under way. */
   private final Set<Long> aside = new TreeSet<>();
@@ -71,8 +77,9 @@ final class Folder {
     return Manifest.decode(pathOf(MANIFEST), manifest);
   }
 
+  /** One that an earlier release wrote has other bytes for the same contents. */
   void checkManifest(byte[] expected) {
-    if (!Arrays.equals(manifestBytes(), expected)) {
+    if (!Arrays.equals(decode(manifestBytes()).encode(), expected)) {
       throw new DamagedFileException(pathOf(MANIFEST), "it is not what was written");
     }
   }
@@ -89,12 +96,9 @@ final class Folder {
     FileCheck.requireSize(disk, pathOf(file.name()), file.bytes());
   }
 
-  /** The numbers of the segments that are there, whether or not a manifest names them. */
-  List<Long> segmentNumbers() {
-    return disk.list(path).stream()
-        .filter(name -> name.matches("\\d{1,18}\\.segment"))
-        .map(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
-        .toList();
+  /** The names of the files with rows that are there, whether or not a manifest names them. */
+  List<String> fileNames() {
+    return disk.list(path).stream().filter(name -> Manifest.Kind.ofFile(name) != null).toList();
   }
 
   /**
@@ -102,7 +106,11 @@ final class Folder {
    * have. Returns the manifest whose commit makes them take over.
    */
   Manifest adopt(Folder copy, Manifest manifest) {
-    long number = segmentNumbers().stream().max(Long::compare).orElse(0L);
+    long number =
+        fileNames().stream()
+            .mapToLong(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
+            .max()
+            .orElse(0);
     var files = new ArrayList<Manifest.Entry>();
     for (Manifest.Entry file : manifest.segments()) {
       var moved = file.with(++number, file.outline());
@@ -155,8 +163,8 @@ final class Folder {
   }
 
   /** A manifest's segments. None is read until it is needed. */
-  List<Segment> load(Manifest manifest) {
-    var segments = new ArrayList<Segment>();
+  List<TileFile> load(Manifest manifest) {
+    var segments = new ArrayList<TileFile>();
     for (Manifest.Entry file : manifest.segments()) {
       segments.add(open(file));
       nextNumber = Math.max(nextNumber, file.number() + 1);
@@ -166,21 +174,21 @@ final class Folder {
 
   /** Writes a run to a new file, which counts only once a manifest names it. */
   Segment write(Run run) {
-    uncommitted.add(Manifest.Entry.name(nextNumber));
+    uncommitted.add(Manifest.Kind.SEGMENT.fileName(nextNumber));
     return write(run, run.hasPeriod());
   }
 
-  /** Writes a segment by place, which stays through the commits that do not name it yet. */
-  Segment writeAside(Run run) {
+  /** Writes a segment that stays through the commits that do not name it yet. */
+  Segment writeAside(Run run, boolean byPlace) {
     aside.add(nextNumber);
-    return write(run, true);
+    return write(run, byPlace);
   }
 
   /** Deletes the segments that were written aside, and that no commit has named. */
   void dropAside() {
     for (long number : aside) {
       forget(number);
-      disk.deleteIfRoom(pathOf(Manifest.Entry.name(number)));
+      disk.deleteIfRoom(pathOf(Manifest.Kind.SEGMENT.fileName(number)));
     }
     aside.clear();
   }
@@ -191,15 +199,65 @@ final class Folder {
 
   private Segment write(Run run, boolean byPlace) {
     long number = nextNumber++;
-    String name = Manifest.Entry.name(number);
+    String name = Manifest.Kind.SEGMENT.fileName(number);
     long bytes = run.bytes().byteSize();
     int crc = new Checkpoint.File(name, bytes, run).writeTo(disk, path);
-    Segment segment =
-        open(new Manifest.Entry(number, bytes, crc, run.outline(), byPlace, run.lastCut()));
+    var segment =
+        (Segment)
+            open(
+                new Manifest.Entry(
+                    number,
+                    bytes,
+                    crc,
+                    run.outline(),
+                    byPlace,
+                    run.lastCut(),
+                    Manifest.Kind.SEGMENT));
     segment.run().setFilter(run.filter());
     // Reads its end back, and spares the first query the wait.
     DamagedFileException.whileMapped(segment.run()::bytes);
     return segment;
+  }
+
+  /** Writes some bins of a slab to a new file, which counts only once a manifest names it. */
+  TileFile.OfSlab writeBins(SlabFile.Draft bins, long lastCut) {
+    return (TileFile.OfSlab) stream(Manifest.Kind.SLAB, bins, lastCut);
+  }
+
+  /** The same for a head. */
+  TileFile writeHead(HotVersion hot) {
+    return stream(Manifest.Kind.HEAD, out -> HeadFile.write(hot, out), hot.headCut());
+  }
+
+  private TileFile stream(Manifest.Kind kind, SlabFile.Draft draft, long lastCut) {
+    long number = nextNumber++;
+    String name = kind.fileName(number);
+    uncommitted.add(name);
+    var crc = new CRC32C();
+    var size = new AtomicLong();
+    long[] outline;
+    try (Disk.Output out = disk.create(pathOf(name))) {
+      outline =
+          draft.writeTo(bytes -> {
+            size.addAndGet(bytes.remaining());
+            crc.update(bytes.duplicate());
+            out.append(bytes);
+          });
+      out.sync();
+    }
+    return open(
+        new Manifest.Entry(
+            number, size.get(), (int) crc.getValue(), outline, false, lastCut, kind));
+  }
+
+  /** Hands on all the rows of a head's file, or throws {@link DamagedFileException}. */
+  void readHead(Manifest.Entry file, Consumer<Rows> sink) {
+    checkSize(file);
+    check(file).advance(Long.MAX_VALUE);
+    if (!HeadFile.read(disk, pathOf(file.name()), sink)) {
+      throw new DamagedFileException(pathOf(file.name()), "it fails its checksum");
+    }
+    checkSize(file);
   }
 
   /** Its files have names only while they are written. A crash leaves them for the sweep. */
@@ -207,11 +265,17 @@ final class Folder {
     return LocatorWriter.write(disk, pathOf("locator"), keys, moreKeys, rows, runs);
   }
 
-  private Segment open(Manifest.Entry file) {
-    MappedFile mapped = mappings.file(path, file.number());
-    var segment = new Segment(file, Run.outlined(outline(file), file.lastCut(), mapped), mapped);
-    opened.put(file.number(), segment);
-    return segment;
+  private TileFile open(Manifest.Entry file) {
+    MappedFile mapped = mappings.file(path, file.number(), file.kind());
+    TileFile made =
+        switch (file.kind()) {
+          case SEGMENT ->
+              new Segment(file, Run.outlined(outline(file), file.lastCut(), mapped), mapped);
+          case SLAB -> new TileFile.OfSlab(file, SlabFile.outlined(outline(file), mapped), mapped);
+          case HEAD -> new HeadFile(file, mapped);
+        };
+    opened.put(file.number(), made);
+    return made;
   }
 
   /** Lets go of a file that no version ever had. */
@@ -249,12 +313,12 @@ final class Folder {
     var named = new HashSet<>(List.of(MANIFEST));
     manifest.segments().forEach(file -> named.add(file.name()));
     named.addAll(spilled);
-    aside.forEach(number -> named.add(Manifest.Entry.name(number)));
-    for (long number : List.copyOf(opened.keySet())) {
-      if (!named.contains(Manifest.Entry.name(number))
-          && opened.remove(number) instanceof Segment gone) {
+    aside.forEach(number -> named.add(Manifest.Kind.SEGMENT.fileName(number)));
+    for (TileFile file : List.copyOf(opened.values())) {
+      if (!named.contains(file.file().name())) {
+        opened.remove(file.file().number());
         // Earlier versions still read it.
-        Mappings.keep(gone.run());
+        Mappings.keep(file.body());
       }
     }
     unswept = null;
@@ -278,22 +342,23 @@ final class Folder {
     uncommitted.clear();
   }
 
-  boolean isSpilled(Segment segment) {
-    return spilled.contains(segment.file().name());
+  boolean isSpilled(TileFile file) {
+    return spilled.contains(file.file().name());
   }
 
   /** Deletes what was written since the last commit, and was not kept. */
   void abandon() {
-    List.copyOf(opened.keySet()).stream()
-        .filter(number -> uncommitted.contains(Manifest.Entry.name(number)))
-        .forEach(this::forget);
+    List.copyOf(opened.values()).stream()
+        .map(TileFile::file)
+        .filter(file -> uncommitted.contains(file.name()))
+        .forEach(file -> forget(file.number()));
     uncommitted.forEach(name -> disk.deleteIfRoom(pathOf(name)));
     uncommitted.clear();
   }
 
   /** Lets the versions that are still in use outlive the folder. */
   void close() {
-    opened.values().forEach(segment -> mappings.keepIfRoom(segment.run()));
+    opened.values().forEach(file -> mappings.keepIfRoom(file.body()));
     opened.clear();
   }
 

@@ -8,16 +8,42 @@ import io.gridfold.env.Stored;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The segments that hold a tile's readings at a cut. Stored as {@link Stored} bytes and a CRC32C.
- */
+/** The files that hold a tile's readings at a cut. Stored as {@link Stored} bytes and a CRC32C. */
 record Manifest(@JsonProperty("cut") long cut, @JsonProperty("segments") List<Entry> segments) {
+  /** What a file holds, which its name ends with. */
+  enum Kind {
+    @JsonProperty("segment")
+    SEGMENT,
+    @JsonProperty("slab")
+    SLAB,
+    @JsonProperty("head")
+    HEAD;
+
+    private final String ending = "." + name().toLowerCase(Locale.ROOT);
+
+    String fileName(long number) {
+      return number + ending;
+    }
+
+    /** Null unless a manifest could name such a file. */
+    static @Nullable Kind ofFile(String name) {
+      return Stream.of(values())
+          .filter(kind -> name.endsWith(kind.ending) && name.matches("\\d{1,18}\\.\\w+"))
+          .findAny()
+          .orElse(null);
+    }
+  }
+
   /**
-   * A segment's file.
+   * A file.
    *
    * @param outline see {@link io.gridfold.cell.Run#outline}; null in a manifest from before 0.4.0
+   * @param kind absent in a manifest from before 0.5.0, which names only segments
    * @param byPlace whether a {@link Regrouping} wrote it, so that it is merged no more
    * @param lastCut no row in it was first stored after this cut
    */
@@ -27,22 +53,23 @@ record Manifest(@JsonProperty("cut") long cut, @JsonProperty("segments") List<En
       @JsonProperty("crc32c") int crc32c,
       @JsonProperty("outline") @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] outline,
       @JsonProperty("byPlace") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPlace,
-      @JsonProperty("lastCut") long lastCut) {
+      @JsonProperty("lastCut") long lastCut,
+      @JsonProperty("kind") Kind kind) {
+    Entry {
+      kind = Objects.requireNonNullElse(kind, Kind.SEGMENT);
+    }
+
     Entry with(long newNumber, long @Nullable [] newOutline) {
-      return new Entry(newNumber, bytes, crc32c, newOutline, byPlace, lastCut);
+      return new Entry(newNumber, bytes, crc32c, newOutline, byPlace, lastCut, kind);
     }
 
     /** An entry from before 0.5.0 has no last cut, and takes its manifest's. */
     private Entry storedBy(long cut) {
-      return lastCut != 0 ? this : new Entry(number, bytes, crc32c, outline, byPlace, cut);
+      return lastCut != 0 ? this : new Entry(number, bytes, crc32c, outline, byPlace, cut, kind);
     }
 
     String name() {
-      return name(number);
-    }
-
-    static String name(long number) {
-      return number + ".segment";
+      return kind.fileName(number);
     }
   }
 

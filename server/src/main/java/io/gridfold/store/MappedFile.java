@@ -2,6 +2,10 @@ package io.gridfold.store;
 
 import io.gridfold.cell.Run;
 import io.gridfold.env.Disk;
+import io.gridfold.env.Hold;
+import io.gridfold.env.Mappable;
+import io.gridfold.env.OutdatedException;
+import io.gridfold.hot.SlabFile;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
@@ -10,14 +14,15 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A segment's file, as its run needs it. It counts the lists of {@link Segments} that are in use
+ * A tile's file, as its readers need it. It counts the lists of {@link Segments} that are in use
  * and have it. After the last its mappings are discarded, for good. Any thread may call it.
  */
-final class MappedFile implements Run.Source {
+final class MappedFile implements Run.Source, SlabFile.Source {
   private final Disk disk;
   private final Mappings mappings;
   private final String folder;
   private final long number;
+  private final Manifest.Kind kind;
 
   /** One that its run has let go of holds the file until it is collected. */
   private final List<Reference<MemorySegment>> made = new ArrayList<>(0);
@@ -25,7 +30,8 @@ final class MappedFile implements Run.Source {
   private int holders;
   private boolean ended;
 
-  MappedFile(Disk disk, Mappings mappings, String folder, long number) {
+  MappedFile(Disk disk, Mappings mappings, String folder, long number, Manifest.Kind kind) {
+    this.kind = kind;
     this.disk = disk;
     this.mappings = mappings;
     this.folder = folder;
@@ -34,17 +40,26 @@ final class MappedFile implements Run.Source {
 
   @Override
   public String name() {
-    return folder + "/" + Manifest.Entry.name(number);
+    return folder + "/" + kind.fileName(number);
   }
 
   @Override
   public MemorySegment map(Run run) {
+    return mapFor(run);
+  }
+
+  @Override
+  public MemorySegment map(SlabFile file) {
+    return mapFor(file);
+  }
+
+  MemorySegment mapFor(Mappable body) {
     MemorySegment bytes = disk.map(name());
     synchronized (this) {
       made.removeIf(earlier -> earlier.refersTo(null));
       made.add(new WeakReference<>(bytes));
     }
-    mappings.admit(run);
+    mappings.admit(body);
     return bytes;
   }
 
@@ -53,13 +68,17 @@ final class MappedFile implements Run.Source {
     return disk.readAhead(file);
   }
 
-  /** Returns false if it is too late. */
-  synchronized boolean hold() {
-    holders += ended ? 0 : 1;
-    return !ended;
+  /** Throws {@link OutdatedException} if it is too late. */
+  @Override
+  public synchronized Hold hold() {
+    if (ended) {
+      throw new OutdatedException();
+    }
+    holders++;
+    return this::release;
   }
 
-  synchronized void release() {
+  private synchronized void release() {
     if (--holders == 0) {
       end();
     }

@@ -1,9 +1,9 @@
 package io.gridfold.store;
 
-import io.gridfold.cell.Run;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Hold;
+import io.gridfold.env.Mappable;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 
 /**
- * Maps a node's segments as they are read, and lets go of the earliest, so that a node stays well
+ * Maps a node's tile files as they are read, and lets go of the earliest, so that a node stays well
  * within the 65,530 mappings that Linux allows. It discards those of files that no version needs
  * any more, which gives their room back. Any thread may call it.
  */
@@ -37,9 +37,9 @@ final class Mappings {
 
   private final Disk disk;
   private final int mostMapped;
-  private final ArrayDeque<Reference<Run>> mapped = new ArrayDeque<>();
-  private final Set<Reference<Run>> kept = new HashSet<>();
-  private final ReferenceQueue<Run> collected = new ReferenceQueue<>();
+  private final ArrayDeque<Reference<Mappable>> mapped = new ArrayDeque<>();
+  private final Set<Reference<Mappable>> kept = new HashSet<>();
+  private final ReferenceQueue<Mappable> collected = new ReferenceQueue<>();
   private final ArrayDeque<Lingering> lingering = new ArrayDeque<>();
   private final Queue<Reference<MemorySegment>> toDiscard = new ConcurrentLinkedQueue<>();
   private long ticks;
@@ -49,8 +49,8 @@ final class Mappings {
     mostMapped = Math.clamp(cacheBytes / BYTES_EACH, 2, MOST_MAPPED);
   }
 
-  MappedFile file(String folder, long number) {
-    return new MappedFile(disk, this, folder, number);
+  MappedFile file(String folder, long number, Manifest.Kind kind) {
+    return new MappedFile(disk, this, folder, number, kind);
   }
 
   /** Closes a store's own hold on what it has replaced, once queries have had their time. */
@@ -84,19 +84,19 @@ final class Mappings {
     return due;
   }
 
-  synchronized void admit(Run run) {
-    if (mapped.size() == mostMapped && mapped.remove().get() instanceof Run earliest) {
+  synchronized void admit(Mappable file) {
+    if (mapped.size() == mostMapped && mapped.remove().get() instanceof Mappable earliest) {
       earliest.unmap();
     }
-    mapped.add(new WeakReference<>(run));
+    mapped.add(new WeakReference<>(file));
   }
 
-  /** Lets a run be read after its file is deleted, unless that is damaged. Blocks on the disk. */
-  static void keep(Run run) {
+  /** Lets a file be read after it is deleted, unless it is damaged. Blocks on the disk. */
+  static void keep(Mappable file) {
     try {
       DamagedFileException.whileMapped(() -> {
-        run.keepMapped();
-        return run;
+        file.keepMapped();
+        return file;
       });
     } catch (DamagedFileException _) {
       // Whoever still reads it finds the same.
@@ -104,19 +104,19 @@ final class Mappings {
   }
 
   /**
-   * The same for a run of a store that closes. Thousands of those may go at once, so past a limit
+   * The same for a file of a store that closes. Thousands of those may go at once, so past a limit
    * they are left alone, and an export that still needs one fails.
    */
-  void keepIfRoom(Run run) {
-    if (countKept(run)) {
-      keep(run);
+  void keepIfRoom(Mappable file) {
+    if (countKept(file)) {
+      keep(file);
     }
   }
 
-  private synchronized boolean countKept(Run run) {
+  private synchronized boolean countKept(Mappable file) {
     for (Reference<?> gone; (gone = collected.poll()) != null; ) {
       kept.remove(gone);
     }
-    return kept.size() < MOST_KEPT && kept.add(new WeakReference<>(run, collected));
+    return kept.size() < MOST_KEPT && kept.add(new WeakReference<>(file, collected));
   }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ final class NodeStores implements Stores {
   final LongConsumer seals;
   final LongConsumer compactions;
   final LongConsumer regroupings;
+  final LongConsumer slabParts;
+  final LongConsumer slabJoins;
+  final LongConsumer sideRows;
   final LongConsumer scrubbedBytes;
   private final LongConsumer builtRows;
   private final LongConsumer cellSplits;
@@ -51,6 +55,9 @@ final class NodeStores implements Stores {
 
   /** Whether some store is regrouping. They take turns, since each needs room on the disk. */
   final AtomicBoolean regrouping = new AtomicBoolean();
+
+  /** Has room for one store to join a slab's files. */
+  final RoomQueue joining = new RoomQueue(1);
 
   volatile boolean mayRegroup = true;
 
@@ -95,14 +102,15 @@ final class NodeStores implements Stores {
     builtRows =
         meters.counter("gridfold_store_built_rows_total", "Rows put in cells, or put again");
     cellSplits = meters.counter("gridfold_cell_splits_total", "Cells split in two");
-    hotMemory =
-        new HotMemory(
-            background,
-            () -> hurrying,
-            settings.hotBytes(),
-            settings.hotHeapBytes(),
-            meters.gauge("gridfold_hot_bytes", "Memory held by the hot indexes"),
-            cellSplits);
+    hotMemory = new HotMemory(background, settings.hotBytes(), settings.hotHeapBytes(), meters);
+    slabParts =
+        meters.counter("gridfold_slab_parts_total", "Files of new bins that checkpoints wrote");
+    slabJoins =
+        meters.counter("gridfold_slab_joins_total", "Joins and trims of the files of slabs");
+    sideRows =
+        meters.counter(
+            "gridfold_side_rows_total",
+            "Rows of busy tiles that went to segments and not to slabs");
     pieceMemory =
         new PieceMemory(
             settings.pieceBytes(),
@@ -133,7 +141,7 @@ final class NodeStores implements Stores {
     }
     folder.requireNames(manifest);
     manifest = folder.outline(manifest);
-    List<Segment> segments = folder.load(manifest);
+    List<TileFile> segments = folder.load(manifest);
     folder.sweep(manifest);
     return new Store(this, folder, manifest, segments, onDamage);
   }
@@ -147,7 +155,7 @@ final class NodeStores implements Stores {
     var folder = new Folder(disk, mappings, path);
     try {
       Manifest manifest = folder.adopt(copy, copied);
-      List<Segment> segments = folder.load(manifest);
+      List<TileFile> segments = folder.load(manifest);
       folder.commit(manifest);
       return new Store(this, folder, manifest, segments, onDamage);
     } catch (DiskFullException | DamagedFileException e) {
@@ -157,13 +165,13 @@ final class NodeStores implements Stores {
   }
 
   /** Builds a segment of the parts' rows in a box; null if there are none. */
-  @Nullable Segment mergeInto(Folder folder, List<? extends Part> parts, Box kept) {
+  @Nullable Segment mergeInto(
+      Function<Run, Segment> writer, List<? extends Part> parts, Box kept, boolean old) {
     return workspaces.<@Nullable Segment>lend(
-        space -> merge(parts, kept, space) instanceof Run run ? folder.write(run) : null);
+        space -> merge(parts, kept, old, space) instanceof Run run ? writer.apply(run) : null);
   }
 
-  private @Nullable Run merge(List<? extends Part> parts, Box kept, Workspace space) {
-    boolean old = parts.stream().allMatch(this::isOld);
+  private @Nullable Run merge(List<? extends Part> parts, Box kept, boolean old, Workspace space) {
     var shape = old ? RunShape.thick(settings.leafRows()) : settings.recentShape();
     Run run =
         DamagedFileException.<@Nullable Run>whileMapped(() ->
@@ -173,18 +181,28 @@ final class NodeStores implements Stores {
     if (run != null) {
       builtRows.accept(run.rows());
       cellSplits.accept((run.rows() - 1) / settings.leafRows());
-      // A few rows from a sensor whose clock runs fast must not make all the others old.
-      if (4L * run.rows() >= settings.slabRows()) {
-        newestMillis.accumulateAndGet(run.typicalMillis(), Math::max);
-      }
+      noteRows(run.rows(), run.typicalMillis());
     }
     return run;
   }
 
+  /**
+   * Moves the present on. A few rows from a sensor whose clock runs fast must not make all the
+   * others old.
+   */
+  void noteRows(long rows, long typicalMillis) {
+    if (4 * rows >= Math.min(settings.slabRows(), 128L * settings.binRows())) {
+      newestMillis.accumulateAndGet(typicalMillis, Math::max);
+    }
+  }
+
   /** Old rows are asked for over long windows, which thick slabs serve best. */
   boolean isOld(Part part) {
-    return part instanceof Run run
-        && run.typicalMillis() < newestMillis.get() - settings.recentMillis();
+    return part instanceof Run run && isOld(run.typicalMillis());
+  }
+
+  boolean isOld(long millis) {
+    return millis < newestMillis.get() - settings.recentMillis();
   }
 
   /**
@@ -192,7 +210,10 @@ final class NodeStores implements Stores {
    * now. If not, the job is woken when it may have.
    */
   boolean withRoomFor(List<? extends Part> parts, Job job, Runnable task) {
-    long weight = parts.stream().mapToLong(Part::weight).sum();
+    return withRoomFor(parts.stream().mapToLong(Part::weight).sum(), job, task);
+  }
+
+  boolean withRoomFor(long weight, Job job, Runnable task) {
     return merging.within(Math.min(weight, settings.segmentRows()), job, hurriable(task));
   }
 
@@ -213,6 +234,19 @@ final class NodeStores implements Stores {
   @Override
   public void allowSmallHotIndexes(boolean allowed) {
     hotMemory.allowBeginning(allowed || !settings.hasSmallHotIndex());
+  }
+
+  @Override
+  public long borrowedBytes() {
+    return Math.clamp(
+        hotMemory.heapBytes() - settings.hotHeapBytes() + settings.lentBytes(),
+        0,
+        settings.lentBytes());
+  }
+
+  @Override
+  public boolean needsCheckpoint() {
+    return hotMemory.needsCheckpoint();
   }
 
   @Override

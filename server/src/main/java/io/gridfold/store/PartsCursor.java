@@ -1,6 +1,5 @@
 package io.gridfold.store;
 
-import io.gridfold.cell.Part;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
@@ -9,6 +8,7 @@ import io.gridfold.reading.StoredRows;
 import io.gridfold.walk.RowFilter;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Pages through the rows of a version that lie in a box. One thread uses it at a time. */
@@ -17,10 +17,10 @@ final class PartsCursor implements TileVersion.Cursor {
   private static final int MOST_LEFT_OUT = 16;
 
   private final Segments segments;
-  private final Iterator<Part> parts;
-  private final Box box;
+  private final Iterator<Supplier<Iterator<StoredRows>>> parts;
+
   private final RowFilter filter;
-  private final long sinceCut;
+
   private Iterator<StoredRows> batches = Collections.emptyIterator();
   private StoredRows batch = StoredRows.NONE;
 
@@ -30,11 +30,10 @@ final class PartsCursor implements TileVersion.Cursor {
   private int given;
 
   PartsCursor(Version version, Box box, RowFilter filter, long sinceCut) {
-    this.sinceCut = sinceCut;
+
     this.filter = filter;
     segments = version.segments();
-    parts = version.parts().iterator();
-    this.box = box;
+    parts = version.scans(box, filter, sinceCut).iterator();
   }
 
   @Override
@@ -59,7 +58,7 @@ final class PartsCursor implements TileVersion.Cursor {
         leftOut += batch.rows().size() - taken.length;
         given = 0;
       } else if (parts.hasNext()) {
-        batches = parts.next().scan(box, filter, sinceCut);
+        batches = parts.next().get();
       } else {
         break;
       }

@@ -125,7 +125,7 @@ final class Regrouping {
       return false;
     }
     if (!(now.left.peek() instanceof PlaceSample next)) {
-      sealer.swap(now.sources, now.written);
+      sealer.swap(now.sources, List.of(), now.written);
       node.regroupings.accept(1);
       end();
       return true;
@@ -154,7 +154,7 @@ final class Regrouping {
       if (PeriodBuilder.merge(
               sources, box, now.period, now.sources.size(), node.settings.leafRows(), space)
           instanceof Run run) {
-        now.written.add(folder.writeAside(run));
+        now.written.add(folder.writeAside(run, true));
       }
       return now;
     });

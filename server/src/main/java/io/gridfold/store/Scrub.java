@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over every byte of a store's segments, a step at a time. Each step first looks at the
+ * One pass over every byte of a store's files, a step at a time. Each step first looks at the
  * manifest and the files' lengths. The store's disk job owns it during a step, and the caller of
  * {@link TileStore#scrub} between steps.
  */
@@ -27,14 +27,14 @@ public final class Scrub {
   }
 
   /** Checks up to this many more bytes, and returns how many. */
-  long step(Folder folder, @Nullable Checkpoint durable, List<Segment> segments, long bytes) {
+  long step(Folder folder, @Nullable Checkpoint durable, List<TileFile> files, long bytes) {
     if (durable != null) {
       folder.checkManifest(durable.manifest());
     }
-    segments.forEach(segment -> folder.checkSize(segment.file()));
+    files.forEach(one -> folder.checkSize(one.file()));
     long checked = 0;
-    Segment next;
-    while ((next = next(segments)) != null && checked < bytes) {
+    TileFile next;
+    while ((next = next(files)) != null && checked < bytes) {
       checked += turnTo(next, folder).check.advance(bytes - checked);
     }
     done = next == null;
@@ -43,19 +43,19 @@ public final class Scrub {
   }
 
   /** The unfinished file, unless it has been merged away; else the one after it. */
-  private @Nullable Segment next(List<Segment> segments) {
+  private @Nullable TileFile next(List<TileFile> files) {
     long from = current == null ? 0 : current.number + (current.check.done() ? 1 : 0);
-    return segments.stream()
-        .filter(segment -> segment.file().number() >= from)
-        .min(Comparator.comparingLong(segment -> segment.file().number()))
+    return files.stream()
+        .filter(one -> one.file().number() >= from)
+        .min(Comparator.comparingLong(one -> one.file().number()))
         .orElse(null);
   }
 
-  private Turn turnTo(Segment segment, Folder folder) {
-    if (current == null || current.number != segment.file().number()) {
+  private Turn turnTo(TileFile one, Folder folder) {
+    if (current == null || current.number != one.file().number()) {
       // A mapping outlives the file, from which a tile that has no peer can be written again.
-      var _ = segment.run().bytes();
-      current = new Turn(segment.file().number(), folder.check(segment.file()));
+      var _ = one.body().bytes(0, 0);
+      current = new Turn(one.file().number(), folder.check(one.file()));
     }
     return current;
   }

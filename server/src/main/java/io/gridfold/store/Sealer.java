@@ -4,18 +4,33 @@ import io.gridfold.cell.Part;
 import io.gridfold.cell.Run;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
+import io.gridfold.env.Mappable;
+import io.gridfold.hot.SlabFile;
+import io.gridfold.hot.TileSlab;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns parts into segments under a new manifest, leaving out the rows outside a box. The store's
- * disk job owns it, and is the only one to change the segments and the folder.
+ * Writes and replaces files under a new manifest. Segments leave out the rows outside a box. The
+ * store's disk job owns it, and is the only one to change the files and the folder.
  */
 final class Sealer {
+  /** What one commit changes. */
+  private static final class Change {
+    final List<Mappable> gone = new ArrayList<>();
+    final List<TileFile> written = new ArrayList<>();
+
+    /** What the slabs are told, as the version takes the files. */
+    final List<Runnable> news = new ArrayList<>();
+
+    int sealedTails;
+  }
+
   private final NodeStores node;
   private final Contents contents;
   private final Folder folder;
@@ -26,7 +41,7 @@ final class Sealer {
     this.node = node;
     this.contents = contents;
     this.folder = folder;
-    durable = manifest == null ? null : describe(manifest, contents.version().segments());
+    durable = manifest == null ? null : describe(manifest, contents.version().segments().files);
   }
 
   /** Any thread may ask. */
@@ -40,111 +55,132 @@ final class Sealer {
   }
 
   /**
-   * Moves the marked rows into segments, under a manifest at the mark's cut unless it is partway.
+   * Writes the marked side tails as segments, each slab's new bins as a file, and the head, under a
+   * manifest at the mark's cut. If the mark is partway, the manifest and its head stay as they are.
    */
-  Checkpoint seal(Contents.Mark mark, Box kept) {
-    if (mark.partway()) {
-      replace(mark.parts(), within(mark.parts(), kept), List.of(), kept, _ -> folder.keepUnnamed());
-    } else {
-      commit(mark.cut(), mark.parts(), kept);
-    }
+  Checkpoint seal(Contents.Mark mark, Contents.Settled rows, Box kept) {
+    apply(
+        mark,
+        change -> {
+          change.sealedTails = rows.side().size();
+          merge(rows.side(), kept, change);
+          for (TileSlab.At slab : rows.hot().refreshed().slabs()) {
+            if (slab.rows().unsaved() instanceof SlabFile.Draft bins) {
+              TileFile.OfSlab part = folder.writeBins(bins, slab.lastCut());
+              change.written.add(part);
+              change.news.add(() -> slab.slab().stored.saved(part.body()));
+              node.slabParts.accept(1);
+            }
+          }
+          if (!mark.partway() && contents.version().segments().head() instanceof HeadFile old) {
+            change.gone.add(old);
+          }
+          if (!mark.partway() && rows.hot().headRows() > 0) {
+            change.written.add(folder.writeHead(rows.hot()));
+          }
+          node.seals.accept(change.written.isEmpty() ? 0 : 1);
+        });
     spilled = mark.partway();
-    node.seals.accept(mark.parts().isEmpty() ? 0 : 1);
     return Objects.requireNonNullElseGet(
         durable, () -> describe(new Manifest(0, List.of()), List.of()));
   }
 
   /** Replaces some segments by one, or by none, at the same cut. */
   void compact(List<Run> runs, Box kept) {
-    Checkpoint last = durable;
-    if (last != null) {
-      commit(last.cut(), runs, kept);
-      node.compactions.accept(1);
-    }
-  }
-
-  /** Replaces some segments by others that have been written, at the same cut. */
-  void swap(List<Run> runs, List<Segment> written) {
-    written.forEach(segment -> node.totalsCache.enroll(segment.run()));
-    commit(Objects.requireNonNull(durable).cut(), runs, List.of(), written, Box.ALL);
-  }
-
-  private void commit(long cut, List<? extends Part> parts, Box kept) {
-    commit(cut, parts, within(parts, kept), List.of(), kept);
-  }
-
-  private static List<? extends Part> within(List<? extends Part> parts, Box kept) {
-    return parts.stream().filter(part -> part.bounds().overlaps(kept)).toList();
-  }
-
-  private void commit(
-      long cut,
-      List<? extends Part> parts,
-      List<? extends Part> wanted,
-      List<Segment> written,
-      Box kept) {
-    List<Segment> segments =
-        replace(parts, wanted, written, kept, all -> folder.commit(manifest(cut, all)));
-    durable = describe(manifest(cut, segments), segments);
-  }
-
-  /** Drops segments of the last checkpoint, at the same cut. It may have spilled since. */
-  void drop(List<Run> runs) {
-    if (durable instanceof Checkpoint last) {
-      List<Segment> named =
-          contents.version().segments().stream()
-              .filter(segment -> !folder.isSpilled(segment) && !runs.contains(segment.run()))
-              .toList();
-      Manifest manifest = manifest(last.cut(), named);
-      replace(runs, List.of(), List.of(), Box.ALL, _ -> folder.commit(manifest));
-      durable = describe(manifest, named);
-      node.compactions.accept(1);
-    }
+    rearrange(change -> {
+      change.gone.addAll(runs);
+      merge(runs, kept, change);
+    });
+    node.compactions.accept(1);
   }
 
   /**
-   * Replaces parts by segments that have been written, and by new ones of the wanted parts. The
-   * version takes the segments once {@code keep} has, and they are returned.
+   * Replaces some segments and finished slabs by segments that have been written, at the same cut.
    */
-  private List<Segment> replace(
-      List<? extends Part> parts,
-      List<? extends Part> wanted,
-      List<Segment> written,
-      Box kept,
-      Consumer<List<Segment>> keep) {
-    List<Segment> before = contents.version().segments();
-    var segments = new ArrayList<>(before);
-    segments.removeIf(segment -> parts.contains(segment.run()));
-    segments.addAll(written);
-    int unchanged = segments.size();
-    try {
-      for (var group : node.policy.groupsToSeal(wanted)) {
-        if (node.mergeInto(folder, group, kept) instanceof Segment segment) {
-          segments.add(segment);
-          node.totalsCache.enroll(segment.run());
-        }
+  void swap(List<? extends Mappable> files, List<TileSlab> slabs, List<Segment> written) {
+    rearrange(change -> {
+      change.gone.addAll(files);
+      for (TileSlab slab : slabs) {
+        change.gone.addAll(slab.stored.files());
+        change.news.add(slab::leave);
       }
-      keep.accept(segments);
+      change.written.addAll(written);
+    });
+  }
+
+  /** Replaces a slab's files by one, without the bins that end by a time, at the same cut. */
+  void join(TileSlab.At slab, long fromMillis) {
+    rearrange(change -> {
+      change.gone.addAll(slab.slab().stored.files());
+      TileFile.OfSlab joined = folder.writeBins(slab.rows().joined(fromMillis), slab.lastCut());
+      change.written.add(joined);
+      change.news.add(() -> slab.slab().stored.replaceFiles(joined.body()));
+    });
+    node.slabJoins.accept(1);
+  }
+
+  private void merge(List<? extends Part> parts, Box kept, Change change) {
+    for (var group :
+        node.policy.groupsToSeal(
+            parts.stream().filter(part -> part.bounds().overlaps(kept)).toList())) {
+      if (node.mergeInto(folder::write, group, kept, group.stream().allMatch(node::isOld))
+          instanceof Segment segment) {
+        change.written.add(segment);
+      }
+    }
+  }
+
+  /** Changes files of the last checkpoint. It may have spilled since. */
+  private void rearrange(Consumer<Change> writing) {
+    apply(null, writing);
+  }
+
+  /** The version takes the change once the folder has. After a failure both are as they were. */
+  private void apply(Contents.@Nullable Mark mark, Consumer<Change> writing) {
+    var change = new Change();
+    var files = new ArrayList<>(contents.version().segments().files);
+    Checkpoint next = durable;
+    try {
+      writing.accept(change);
+      files.removeIf(file -> change.gone.contains(file.body()));
+      files.addAll(change.written);
+      if (mark == null) {
+        next =
+            commit(
+                Objects.requireNonNull(durable).cut(),
+                files.stream().filter(file -> !folder.isSpilled(file)).toList());
+      } else if (mark.partway()) {
+        folder.keepUnnamed();
+      } else {
+        next = commit(mark.cut(), files);
+      }
     } catch (DiskFullException | DamagedFileException e) {
       folder.abandon();
       throw e;
     }
-    contents.sealed(parts, List.copyOf(segments));
-    before.stream().map(Segment::run).filter(parts::contains).forEach(node.filters::forget);
-    segments.stream().skip(unchanged).map(Segment::run).forEach(node.filters::admit);
-    return segments;
+    List<Run> runs = runsAmong(change.written.stream().map(TileFile::body));
+    runs.forEach(node.totalsCache::enroll);
+    contents.sealed(change.sealedTails, files, change.news);
+    durable = next;
+    runsAmong(change.gone.stream()).forEach(node.filters::forget);
+    runs.forEach(node.filters::admit);
   }
 
-  private static Manifest manifest(long cut, List<Segment> segments) {
-    return new Manifest(cut, segments.stream().map(Segment::file).toList());
+  private static List<Run> runsAmong(Stream<Mappable> bodies) {
+    return bodies.filter(Run.class::isInstance).map(Run.class::cast).toList();
   }
 
-  private static Checkpoint describe(Manifest manifest, List<Segment> segments) {
-    List<Checkpoint.File> files =
-        segments.stream()
-            .map(segment ->
-                new Checkpoint.File(segment.file().name(), segment.file().bytes(), segment.run()))
+  private Checkpoint commit(long cut, List<TileFile> files) {
+    var manifest = new Manifest(cut, files.stream().map(TileFile::file).toList());
+    folder.commit(manifest);
+    return describe(manifest, files);
+  }
+
+  private static Checkpoint describe(Manifest manifest, List<TileFile> files) {
+    List<Checkpoint.File> named =
+        files.stream()
+            .map(one -> new Checkpoint.File(one.file().name(), one.file().bytes(), one.body()))
             .toList();
-    return new Checkpoint(manifest.cut(), manifest.encode(), files, new Segments(segments)::hold);
+    return new Checkpoint(manifest.cut(), manifest.encode(), named, new Segments(files)::hold);
   }
 }

@@ -7,37 +7,56 @@ import io.gridfold.reading.Box;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A version's segments, with their times side by side. A tile has over a hundred, and a search that
- * looked at each one's own bounds would wait for memory as often. The list is immutable. Its files
- * stay readable while it is held, and any thread may hold it.
+ * A version's files, and as a list its segments, with their times side by side. A tile has over a
+ * hundred, and a search that looked at each one's own bounds would wait for memory as often. The
+ * list is immutable. Its files stay readable while it is held, and any thread may hold it.
  */
 final class Segments extends AbstractList<Segment> {
   final long rows;
+
+  /** The rows in the files that are no segments. */
+  final long otherRows;
+
+  /** The size of all the files. */
   final long bytes;
+
+  final List<TileFile> files;
+  private final @Nullable HeadFile head;
 
   private final List<Segment> all;
   private final long[] fromMillis;
   private final long[] untilMillis;
   private int holders;
+  private Hold onFiles = Hold.NONE;
 
-  Segments(List<Segment> segments) {
-    all = List.copyOf(segments);
+  Segments(List<? extends TileFile> files) {
+    this.files = List.copyOf(files);
+    all = ofKind(files, Segment.class).toList();
+    head = ofKind(files, HeadFile.class).findAny().orElse(null);
     rows = all.stream().mapToLong(one -> one.run().rows()).sum();
-    bytes = all.stream().mapToLong(one -> one.file().bytes()).sum();
+    otherRows = files.stream().mapToLong(TileFile::rows).sum() - rows;
+    bytes = files.stream().mapToLong(one -> one.file().bytes()).sum();
     fromMillis = all.stream().mapToLong(one -> one.run().bounds().fromMillis()).toArray();
     untilMillis = all.stream().mapToLong(one -> one.run().bounds().untilMillis()).toArray();
   }
 
+  private static <T> Stream<T> ofKind(List<? extends TileFile> files, Class<T> kind) {
+    return files.stream().filter(kind::isInstance).map(kind::cast);
+  }
+
+  @Nullable HeadFile head() {
+    return head;
+  }
+
   /** Throws {@link OutdatedException} if one of its files is gone. */
   synchronized Hold hold() {
-    for (int i = 0; holders == 0 && i < all.size(); i++) {
-      if (!all.get(i).mapped().hold()) {
-        all.subList(0, i).forEach(held -> held.mapped().release());
-        throw new OutdatedException();
-      }
+    if (holders == 0) {
+      onFiles =
+          Hold.ofAll(files.stream().<Supplier<Hold>>map(file -> file.mapped()::hold).toList());
     }
     holders++;
     return this::release;
@@ -45,7 +64,7 @@ final class Segments extends AbstractList<Segment> {
 
   private synchronized void release() {
     if (--holders == 0) {
-      all.forEach(held -> held.mapped().release());
+      onFiles.close();
     }
   }
 

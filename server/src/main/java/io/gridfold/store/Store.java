@@ -1,11 +1,16 @@
 package io.gridfold.store;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.hot.HotIndex;
+import io.gridfold.hot.HotVersion;
+import io.gridfold.hot.SlabFile;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,18 +23,48 @@ final class Store implements TileStore {
   private final NodeStores node;
   private final Contents contents;
   private final DiskWork files;
+  private final Folding folds;
   private final Job folding;
 
   Store(
       NodeStores node,
       Folder folder,
       @Nullable Manifest manifest,
-      List<Segment> segments,
+      List<TileFile> stored,
       Consumer<DamagedFileException> onDamage) {
     this.node = node;
-    contents = new Contents(node, manifest == null ? 0 : manifest.cut(), segments);
+    folding = new Job(node.folding, this::fold);
+    var index =
+        new HotIndex(node.settings.hotShape(), node.hotMemory, folding, node.mappings::closeLater);
+    contents =
+        new Contents(
+            node, manifest == null ? 0 : manifest.cut(), stored, open(index, stored), folding);
     files = new DiskWork(node, contents, folder, manifest, onDamage);
-    folding = new Folding(node, contents, files, onDamage).job;
+    folds = new Folding(node, contents, index, files, onDamage);
+    if (contents.version().segments().head() instanceof HeadFile head) {
+      try {
+        folder.readHead(
+            head.file(), rows -> contents.restore(StoredRows.of(rows, head.file().lastCut())));
+      } catch (DamagedFileException damage) {
+        contents.close();
+        throw damage;
+      }
+    }
+  }
+
+  private static HotVersion open(HotIndex index, List<TileFile> stored) {
+    var lastCuts = new LinkedHashMap<SlabFile, Long>();
+    for (TileFile file : stored) {
+      if (file.body() instanceof SlabFile bins) {
+        lastCuts.put(bins, file.file().lastCut());
+      }
+    }
+    index.open(List.copyOf(lastCuts.keySet()), bins -> Objects.requireNonNull(lastCuts.get(bins)));
+    return index.version();
+  }
+
+  private boolean fold() {
+    return folds.step(folding);
   }
 
   @Override
@@ -56,8 +91,8 @@ final class Store implements TileStore {
       return contents.add(cut, ends, rows, cuts);
     } finally {
       Contents.Snapshot now = contents.snapshot();
-      if ((now.mark() != null && !now.mark().settled())
-          || now.version().unfoldedRows() >= node.settings.tailRows() / 4) {
+      if ((now.mark() != null && now.settled() == null)
+          || now.version().tails().unfoldedRows() >= node.settings.tailRows() / 4) {
         folding.run();
       }
     }
@@ -71,6 +106,11 @@ final class Store implements TileStore {
   @Override
   public boolean hasSpilled() {
     return files.hasSpilled();
+  }
+
+  @Override
+  public boolean hasLooseRows() {
+    return contents.version().hasLooseRows();
   }
 
   @Override
@@ -105,6 +145,9 @@ final class Store implements TileStore {
   public void retain(Box box) {
     if (contents.retain(box)) {
       files.job.run();
+      if (contents.version().hot().hasFront()) {
+        folding.run();
+      }
     }
   }
 
@@ -120,8 +163,6 @@ final class Store implements TileStore {
 
   @Override
   public CompletableFuture<Void> close() {
-    CompletableFuture<Void> closed = files.close();
-    folding.run();
-    return closed;
+    return files.close();
   }
 }

@@ -81,9 +81,14 @@ public record StoreSettings(
     return hotBytes < (long) HOT_BYTES_A_BIN_ROW * binRows;
   }
 
-  /** The heap for the indexes' heads, bounds and saved boxes. */
+  /** The heap for the indexes' heads, sensors, bounds and saved boxes. */
   long hotHeapBytes() {
-    return Math.max(1 << 20, bytesFor(HeapShare.HOT_INDEXES));
+    return Math.max(1 << 20, bytesFor(HeapShare.HOT_INDEXES)) + lentBytes();
+  }
+
+  /** The last part of that, which the tails have while the indexes do not need it. */
+  long lentBytes() {
+    return bytesFor(HeapShare.UNSEALED_ROWS) / 2;
   }
 
   /** The heap for the pieces of heat maps. */

@@ -5,7 +5,10 @@ import io.gridfold.env.Checksums;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Loss;
+import io.gridfold.hot.SlabSalvage;
 import io.gridfold.reading.Rows;
+import java.util.ArrayList;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +42,9 @@ public final class StoredTile {
     }
   }
 
-  /** The size of its segments, whether or not a manifest names them. */
+  /** The size of its files, whether or not a manifest names them. */
   public long bytes() {
-    return folder.segmentNumbers().stream()
-        .mapToLong(number -> disk.size(folder.pathOf(Manifest.Entry.name(number))))
-        .sum();
+    return folder.fileNames().stream().mapToLong(name -> disk.size(folder.pathOf(name))).sum();
   }
 
   public void delete() {
@@ -51,15 +52,22 @@ public final class StoredTile {
   }
 
   public boolean hasSegments() {
-    return !folder.segmentNumbers().isEmpty();
+    return !folder.fileNames().isEmpty();
   }
 
   /** Hands over the rows of every sound block, and tells of all else. */
   public void salvage(Consumer<Rows> saved, Consumer<Loss> losses) {
+    var slabs = new SlabSalvage();
+    salvage(slabs, saved, losses);
+    slabs.read(saved, losses);
+  }
+
+  /** A slab's files need each other, so they are only gathered. */
+  private void salvage(SlabSalvage slabs, Consumer<Rows> saved, Consumer<Loss> losses) {
     String problem = folder.manifestPath() + " is missing";
     try {
       if (folder.readManifest() instanceof Manifest manifest) {
-        manifest.segments().forEach(entry -> salvage(entry.number(), entry, saved, losses));
+        manifest.segments().forEach(entry -> salvage(entry.name(), entry, slabs, saved, losses));
         return;
       }
     } catch (DamagedFileException damage) {
@@ -68,24 +76,55 @@ public final class StoredTile {
     losses.accept(
         Loss.uncounted(
             problem + ". The segments beside it were read, but there may have been more"));
-    folder.segmentNumbers().forEach(number -> salvage(number, null, saved, losses));
+    folder.fileNames().forEach(name -> salvage(name, null, slabs, saved, losses));
   }
 
   private void salvage(
-      long number, Manifest.@Nullable Entry entry, Consumer<Rows> saved, Consumer<Loss> losses) {
-    String path = folder.pathOf(Manifest.Entry.name(number));
+      String name,
+      Manifest.@Nullable Entry entry,
+      SlabSalvage slabs,
+      Consumer<Rows> saved,
+      Consumer<Loss> losses) {
+    String path = folder.pathOf(name);
     try {
-      byte[] bytes = disk.read(path, 0, Math.toIntExact(disk.size(path)));
-      if (entry != null && isAnother(path, bytes, entry)) {
-        throw new DamagedFileException(path, "it is not the segment that was written");
-      }
-      long lostRows = RunSalvage.read(path, bytes, saved);
+      long lostRows =
+          switch (Objects.requireNonNull(Manifest.Kind.ofFile(name))) {
+            case SEGMENT -> salvageRun(path, entry, saved);
+            case HEAD -> salvageHead(path, entry, saved);
+            case SLAB -> {
+              slabs.add(path, disk.map(path), entry == null ? null : entry.outline());
+              yield 0;
+            }
+          };
       if (lostRows > 0) {
         losses.accept(new Loss(path + " has damaged blocks", lostRows));
       }
     } catch (DamagedFileException damage) {
       losses.accept(Loss.uncounted(String.valueOf(damage.getMessage())));
     }
+  }
+
+  /** Returns how many rows are lost. */
+  private long salvageRun(String path, Manifest.@Nullable Entry entry, Consumer<Rows> saved) {
+    byte[] bytes = disk.read(path, 0, Math.toIntExact(disk.size(path)));
+    if (entry != null && isAnother(path, bytes, entry)) {
+      throw new DamagedFileException(path, "it is not the segment that was written");
+    }
+    return RunSalvage.read(path, bytes, saved);
+  }
+
+  /** The same. A sound head that does not match the manifest may be of any dataset. */
+  private long salvageHead(String path, Manifest.@Nullable Entry entry, Consumer<Rows> saved) {
+    var found = new ArrayList<Rows>();
+    boolean sound = HeadFile.read(disk, path, found::add);
+    if (sound && entry != null) {
+      folder.readHead(entry, _ -> {});
+    }
+    found.forEach(saved);
+    if (entry == null && !sound) {
+      throw new DamagedFileException(path, "it fails its checksum");
+    }
+    return entry == null ? 0 : HeadFile.rows(entry) - found.stream().mapToLong(Rows::size).sum();
   }
 
   /**

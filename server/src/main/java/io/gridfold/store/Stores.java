@@ -21,9 +21,9 @@ public interface Stores {
   TileStore create(String folder, Consumer<DamagedFileException> onDamage);
 
   /**
-   * The store at the folder's last checkpoint, or null if there is none. It reads only the manifest
-   * and the files' names, and throws {@link DamagedFileException} if that is damaged or one is
-   * missing. If not, the files that the manifest does not name are deleted.
+   * The store at the folder's last checkpoint, or null if there is none. It reads only the
+   * manifest, the head and the files' names, and throws {@link DamagedFileException} if that is
+   * damaged or one is missing. If not, the files that the manifest does not name are deleted.
    */
   @Nullable TileStore open(String folder, Consumer<DamagedFileException> onDamage);
 
@@ -50,10 +50,18 @@ public interface Stores {
   boolean isBuildingMuch();
 
   /**
-   * While unsealed rows are short of memory, the feed waits for builds, so they do not give way,
-   * and no index is rebuilt beside them.
+   * While unsealed rows are short of memory, the feed waits for builds, so they do not give way.
    */
   void hurryBuilds(boolean hurry);
+
+  /**
+   * How much of the unsealed rows' share of the heap the hot indexes take, whose rows need no
+   * tails.
+   */
+  long borrowedBytes();
+
+  /** Whether bins that are in no file yet take memory that is needed. */
+  boolean needsCheckpoint();
 
   /** For drills: while paused, new rows stay in the tails. */
   void pauseFolding(boolean paused);

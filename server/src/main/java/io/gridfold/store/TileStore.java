@@ -16,9 +16,16 @@ public interface TileStore {
    * A store's size.
    *
    * @param memoryBytes memory that a checkpoint would free
+   * @param headBytes the heap that its head takes besides, or 0 if it has none
    * @param unfoldedRows rows that the hot index has not been given yet
    */
-  record Size(long rows, long sealedRows, long sealedBytes, long memoryBytes, long unfoldedRows) {}
+  record Size(
+      long rows,
+      long sealedRows,
+      long sealedBytes,
+      long memoryBytes,
+      long headBytes,
+      long unfoldedRows) {}
 
   /**
    * Adds a cut's rows, dropping those already held, and returns the version that results. Cuts
@@ -42,6 +49,12 @@ public interface TileStore {
 
   /** Whether some segments wait for a checkpoint between cuts. Until then none are merged. */
   boolean hasSpilled();
+
+  /**
+   * Whether some rows are neither in segments nor in finished slabs' files. It then needs
+   * checkpoints even if no more rows come, and two at most.
+   */
+  boolean hasLooseRows();
 
   /** The memory that adding so many rows may set aside for later ones. */
   long spareBytes(long rows);

@@ -5,8 +5,6 @@ import io.gridfold.cell.Search;
 import io.gridfold.cell.Tail;
 import io.gridfold.cell.TotalsCache;
 import io.gridfold.env.Hold;
-import io.gridfold.hot.Columns;
-import io.gridfold.hot.HeldRows;
 import io.gridfold.hot.HotVersion;
 import io.gridfold.piece.NumberedRows;
 import io.gridfold.piece.TilePieces;
@@ -14,82 +12,42 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Piece;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.StoredRows;
 import io.gridfold.reading.Totals;
 import io.gridfold.walk.RowFilter;
 import io.gridfold.walk.Walk;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
- * A tile's readings, as parts that share none: segments, closed tails and the open one. The hot
- * index holds the recent ones once more, and answers for their times.
+ * A tile's readings, as parts that share none: segments, the hot index's slabs and head, and tails.
  *
- * @param addedRows how many the store had taken since it was opened
- * @param unfoldedRows so many of the tails' last rows have not been given to the hot index
+ * @param tailRows with more rows than this waiting for the front, folding lags
  */
 record Version(
     TotalsCache totalsCache,
     TilePieces pieces,
+    int tailRows,
     Segments segments,
-    List<Tail> closed,
-    @Nullable Tail open,
-    @Nullable HotVersion hot,
-    long addedRows,
-    int unfoldedRows)
-    implements TileVersion, HeldRows, NumberedRows {
-
-  /** The parts, oldest first. */
-  List<Part> parts() {
-    var parts = new ArrayList<Part>(segments.size() + closed.size() + 1);
-    segments.forEach(segment -> parts.add(segment.run()));
-    parts.addAll(closed);
-    if (open != null) {
-      parts.add(open);
-    }
-    return parts;
-  }
-
-  private List<Part> partsDuring(Box box) {
-    var parts = new ArrayList<Part>();
-    segments.addDuring(box, parts);
-    parts.addAll(closed);
-    if (open != null) {
-      parts.add(open);
-    }
-    return parts;
-  }
-
-  /** Hands on each tail with unfolded rows, oldest first, and the first such row in it. */
-  void forEachUnfolded(ObjIntConsumer<Tail> action) {
-    forEachOfLast(unfoldedRows, action);
+    HotVersion hot,
+    Tails tails)
+    implements TileVersion, NumberedRows {
+  @Override
+  public long addedRows() {
+    return tails.addedRows();
   }
 
   @Override
   public long rowsInTails() {
-    long rows = open == null ? 0 : open.rows();
-    for (Tail tail : closed) {
-      rows += tail.rows();
-    }
-    return rows;
+    return tails.arrivalRows();
   }
 
   @Override
   public void forEachOfLast(long lastRows, ObjIntConsumer<Tail> action) {
-    int first = closed.size();
-    long rows = open == null ? 0 : open.rows();
-    while (rows < lastRows) {
-      rows += closed.get(--first).rows();
-    }
-    int skipped = (int) (rows - lastRows);
-    for (int i = first; i < closed.size(); i++, skipped = 0) {
-      action.accept(closed.get(i), skipped);
-    }
-    if (open != null && skipped < open.rows()) {
-      action.accept(open, skipped);
-    }
+    tails.forEachOfLast(lastRows, action);
   }
 
   @Override
@@ -97,39 +55,36 @@ record Version(
     offer(Walk.of(clip, buckets, totals));
   }
 
-  /** Offers a walk each of its rows once, from the hot index where that serves. */
+  /**
+   * Offers a walk each of its rows once. Whole tails get cells of their own if they are scanned
+   * often, unless they are about to be divided.
+   */
   void offer(Walk walk) {
-    Box covered = hot == null ? null : hot.offer(walk);
-    if (covered == null || covered.isEmpty()) {
-      search(walk, totalsCache);
+    if (walk.box().isEmpty()) {
       return;
     }
-    offerUnfolded(walk.during(covered.fromMillis(), covered.untilMillis()));
-    search(walk.during(0, covered.fromMillis()), totalsCache);
-    search(walk.during(covered.untilMillis(), Box.FOREVER), totalsCache);
-  }
-
-  /**
-   * Whole tails are searched as they are where there is no index, so they get cells of their own
-   * while folding lags. At most one tail's rows are scanned however long that lasts.
-   */
-  private void offerUnfolded(Walk walk) {
-    var whole = new ArrayList<Tail>(0);
-    forEachUnfolded((tail, first) -> {
-      if (first == 0) {
-        whole.add(tail);
-      } else {
+    var parts = new ArrayList<Part>(tails.side());
+    segments.addDuring(walk.box(), parts);
+    boolean passing = hot.hasFront() && tails.waitingRows() <= tailRows;
+    tails.forEachWaiting((tail, first) -> {
+      if (first > 0 || passing) {
         tail.offer(first, walk);
+      } else {
+        parts.add(tail);
       }
     });
-    if (!whole.isEmpty()) {
-      Search.offer(whole, walk, totalsCache);
-    }
+    segments.read(() -> {
+      hot.offer(walk);
+      if (!parts.isEmpty()) {
+        Search.offer(parts, walk, totalsCache);
+      }
+      return walk;
+    });
   }
 
   @Override
   public boolean isPastItsIndex(Box box) {
-    return hot != null && hot.hasDropped(box);
+    return hot.hasDropped(box);
   }
 
   @Override
@@ -142,14 +97,14 @@ record Version(
     return totals.pack();
   }
 
-  private void search(Walk walk, @Nullable TotalsCache known) {
-    if (walk.box().isEmpty()) {
-      return;
-    }
-    segments.read(() -> {
-      Search.offer(partsDuring(walk.box()), walk, known);
-      return walk;
-    });
+  /** For each part, the rows in a box; see {@link Part#scan}. */
+  List<Supplier<Iterator<StoredRows>>> scans(Box box, RowFilter filter, long sinceCut) {
+    var scans = new ArrayList<Supplier<Iterator<StoredRows>>>();
+    segments.forEach(segment -> scans.add(() -> segment.run().scan(box, filter, sinceCut)));
+    scans.addAll(hot.scans(box, sinceCut));
+    tails.side().forEach(tail -> scans.add(() -> tail.scan(box, filter, sinceCut)));
+    tails.forEachWaiting((tail, first) -> scans.add(() -> tail.scanFrom(first, box, sinceCut)));
+    return scans;
   }
 
   @Override
@@ -159,62 +114,30 @@ record Version(
 
   @Override
   public Hold hold() {
-    return segments.hold();
+    return Hold.ofAll(List.of(segments::hold, hot::hold));
   }
 
-  @Override
-  public long count(long fromMillis, long untilMillis) {
-    var totals = new Totals(1);
-    search(Walk.of(Box.ALL.during(fromMillis, untilMillis), Buckets.of(Box.ALL), totals), null);
-    return totals.count(0);
-  }
-
-  @Override
-  public void read(long fromMillis, long untilMillis, Columns out) {
-    segments.read(() -> {
-      parts().forEach(part -> part.forEach(Box.ALL.during(fromMillis, untilMillis), out::add));
-      return out;
-    });
+  /** Whether a checkpoint would put some rows where they can stay, or may have to later. */
+  boolean hasLooseRows() {
+    return hot.isUnsaved() || segments.head() != null || !tails.isEmpty();
   }
 
   TileStore.Size size() {
-    long unsealedRows = open == null ? 0 : open.rows();
-    long memoryBytes = open == null ? 0 : open.memoryBytes();
-    for (Tail tail : closed) {
-      unsealedRows += tail.rows();
-      memoryBytes += tail.memoryBytes();
-    }
+    long rows = segments.rows + hot.rows() + tails.rows();
     return new TileStore.Size(
-        segments.rows + unsealedRows, segments.rows, segments.bytes, memoryBytes, unfoldedRows);
+        rows,
+        Math.min(rows, segments.rows + segments.otherRows),
+        segments.bytes,
+        tails.memoryBytes(),
+        hot.hasFront() ? hot.headBytes() : 0,
+        tails.unfoldedRows());
   }
 
-  /** The tails have so many rows more than before. */
-  Version withTails(List<Tail> newlyClosed, @Nullable Tail newOpen, int newRows) {
-    List<Tail> all =
-        newlyClosed.isEmpty()
-            ? closed
-            : Stream.concat(closed.stream(), newlyClosed.stream()).toList();
-    return new Version(
-        totalsCache,
-        pieces,
-        segments,
-        all,
-        newOpen,
-        hot,
-        addedRows + newRows,
-        unfoldedRows + newRows);
+  Version with(Tails newTails) {
+    return with(segments, hot, newTails);
   }
 
-  /** The same readings, with an index that has been given so many more of them. */
-  Version withHot(@Nullable HotVersion newHot, int foldedRows) {
-    return new Version(
-        totalsCache, pieces, segments, closed, open, newHot, addedRows, unfoldedRows - foldedRows);
-  }
-
-  /** The same readings, with these segments in place of the old ones and of some folded tails. */
-  Version withSegments(List<Segment> newSegments, List<? extends Part> gone) {
-    List<Tail> left = closed.stream().filter(tail -> !gone.contains(tail)).toList();
-    return new Version(
-        totalsCache, pieces, new Segments(newSegments), left, open, hot, addedRows, unfoldedRows);
+  Version with(Segments newSegments, HotVersion newHot, Tails newTails) {
+    return new Version(totalsCache, pieces, tailRows, newSegments, newHot, newTails);
   }
 }

@@ -2,13 +2,13 @@ package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.OutdatedException;
 import io.gridfold.env.QueryLoops;
 import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
-import io.gridfold.store.OutdatedException;
 import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;

@@ -24,11 +24,30 @@ final class Checkpointer {
   static final double EASY_FILL = 0.7;
 
   private static final int AT_ONCE = 4;
+  private static final int MANY_ROWS = 100_000;
 
   /** Unfolded rows may come to one for so many bytes of the share. */
   private static final int BYTES_AN_UNFOLDED_ROW = 384;
 
   private static final int SLICE_BYTES_A_ROW = 25;
+
+  private record Dirty(Replica replica, TileStore.Size size, long nanos) {
+    long bytes() {
+      return size.memoryBytes();
+    }
+
+    long unsavedRows() {
+      return size.rows() - size.sealedRows();
+    }
+
+    /**
+     * A start replays the unsaved rows, and those in slabs are cheap to save. So they age twice as
+     * fast.
+     */
+    long ageNanos() {
+      return size.headBytes() > 0 && unsavedRows() > MANY_ROWS ? 2 * nanos : nanos;
+    }
+  }
 
   private final Context context;
   private final Tiles tiles;
@@ -37,6 +56,7 @@ final class Checkpointer {
   private final LongConsumer timer;
   private final LongConsumer memoryGauge;
   private long memoryBytes;
+  private long borrowedBytes;
   private long unfoldedRows;
   private long retryAtNanos;
   private boolean foldingPaused;
@@ -50,8 +70,7 @@ final class Checkpointer {
     this.tiles = tiles;
     retryAtNanos = context.nowNanos();
     timer = context.timer("gridfold_checkpoint_seconds", "Time that a tile's checkpoint takes.");
-    memoryGauge =
-        context.gauge("gridfold_unsealed_bytes", "Memory held by rows that are not yet in files.");
+    memoryGauge = context.gauge("gridfold_unsealed_bytes", "Heap held by the tails of new rows.");
   }
 
   /**
@@ -59,7 +78,7 @@ final class Checkpointer {
    * kept version and scan holds those of its moment even after they are folded.
    */
   boolean hasRoom() {
-    return memoryBytes < shareBytes() && !hasTooManyTails();
+    return memoryBytes + borrowedBytes < shareBytes() && !hasTooManyTails();
   }
 
   /** A drill's backlog borrows the room of the builds, which wait for it. */
@@ -88,8 +107,11 @@ final class Checkpointer {
   }
 
   private double usualFill() {
-    return Math.max(1.2 * memoryBytes, 2.0 * BYTES_AN_UNFOLDED_ROW * unfoldedRows)
-        / context.tuning().bytesFor(HeapShare.UNSEALED_ROWS);
+    long whole = context.tuning().bytesFor(HeapShare.UNSEALED_ROWS);
+    return Math.max(
+            1.2 * memoryBytes * whole / (whole - borrowedBytes),
+            2.0 * BYTES_AN_UNFOLDED_ROW * unfoldedRows)
+        / whole;
   }
 
   void pauseFolding(boolean paused) {
@@ -102,7 +124,7 @@ final class Checkpointer {
     stores.tick();
     var held = tiles.awake().stream().filter(replica -> replica.follower != null).toList();
 
-    choose(stores.isBuildingMuch());
+    choose(stores.isBuildingMuch(), running.isEmpty() && stores.needsCheckpoint());
     if (hasTooManyTails()) {
       // Open tails would otherwise wait for the very rows that they keep out.
       held.forEach(replica -> follower(replica).store.foldTail());
@@ -120,9 +142,12 @@ final class Checkpointer {
     return old;
   }
 
-  /** While the node is {@code busy} with files, one that is merely due leaves the cores alone. */
-  private void choose(boolean busy) {
-    record Dirty(Replica replica, long bytes, long nanos) {}
+  /**
+   * While the node is {@code busy} with files, one that is merely due leaves the cores alone. The
+   * pool is {@code crowded} if unsaved bins must make room.
+   */
+  private void choose(boolean busy, boolean crowded) {
+
     var dirty = new ArrayList<Dirty>();
     memoryBytes = 0;
     unfoldedRows = 0;
@@ -136,13 +161,15 @@ final class Checkpointer {
         unfoldedRows += size.unfoldedRows();
         memoryBytes += bytes;
         if (!running.contains(replica.id())) {
-          dirty.add(new Dirty(replica, bytes, follower.dirtyNanos()));
+          dirty.add(new Dirty(replica, size, follower.dirtyNanos()));
         }
       }
     }
     memoryGauge.accept(memoryBytes);
+    borrowedBytes =
+        Math.min(stores.borrowedBytes(), context.tuning().bytesFor(HeapShare.UNSEALED_ROWS) / 2);
     backlogged &= foldingPaused || usualFill() > EASY_FILL;
-    stores.hurryBuilds(memoryBytes > shareBytes() / 5 * 3);
+    stores.hurryBuilds(memoryBytes > (shareBytes() - borrowedBytes) / 5 * 3);
     if (dirty.isEmpty() || running.size() >= AT_ONCE || !mayWrite()) {
       return;
     }
@@ -154,17 +181,19 @@ final class Checkpointer {
     }
     Tuning tuning = context.tuning();
     boolean urgent = context.bufferFill() > 0.4 || !context.map().header().pressure().isEmpty();
-    if (foldingPaused && !urgent && memoryBytes < shareBytes() / 16 * 15) {
+    if (foldingPaused && !urgent && memoryBytes + borrowedBytes < shareBytes() / 16 * 15) {
       // Sealing would fold the drill's backlog.
       return;
     }
-    Dirty oldest = Collections.max(dirty, Comparator.comparingLong(Dirty::nanos));
+    Dirty oldest = Collections.max(dirty, Comparator.comparingLong(Dirty::ageNanos));
     // Tiles that are born together drift apart, because each falls due at an age of its own.
     long dueNanos =
         tuning.checkpointNanos() / (urgent ? 8 : 1) / 16 * (9 + oldest.replica.id() % 8);
-    if (memoryBytes > tuning.bytesFor(HeapShare.UNSEALED_ROWS) / 2) {
+    if (memoryBytes > (tuning.bytesFor(HeapShare.UNSEALED_ROWS) - borrowedBytes) / 2) {
       start(Collections.max(dirty, Comparator.comparingLong(Dirty::bytes)).replica);
-    } else if (oldest.nanos > (busy && !urgent ? dueNanos * 3 / 2 : dueNanos)) {
+    } else if (crowded) {
+      start(Collections.max(dirty, Comparator.comparingLong(Dirty::unsavedRows)).replica);
+    } else if (oldest.ageNanos() > (busy && !urgent ? dueNanos * 3 / 2 : dueNanos)) {
       start(oldest.replica);
     }
   }
@@ -186,7 +215,7 @@ final class Checkpointer {
               timer.accept(context.nowNanos() - startedAtNanos);
               follower.onCheckpoint(checkpoint.cut(), startedAtNanos);
               // A compaction may be about to follow.
-              choose(true);
+              choose(true, false);
             },
             failure -> {
               running.remove(replica.id());

@@ -2,10 +2,10 @@ package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.OutdatedException;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.store.Checkpoint;
-import io.gridfold.store.OutdatedException;
 import io.gridfold.tile.TileMessage.AskBytes;
 import io.gridfold.tile.TileMessage.AskCopy;
 import io.gridfold.tile.TileMessage.CopyOffer;

@@ -105,6 +105,7 @@ final class Follower {
     joinedAtCut = context.view().cut();
     gaps = context.map().gaps();
     foldAskedAtNanos = context.nowNanos();
+    dirtySinceNanos = context.nowNanos();
     lastTouch = baseCut;
     durableCut = baseCut;
     versions.add(baseCut, store.current(), context.nowNanos());
@@ -219,6 +220,7 @@ final class Follower {
   /** Whether its ticks have nothing to do, until a cut or a slice comes. */
   boolean isIdle() {
     return !isDirty()
+        && !store.hasLooseRows()
         && applying == null
         && backlog.isEmpty()
         && versions.isSingle()
@@ -264,8 +266,11 @@ final class Follower {
     return lastTouch > durableCut;
   }
 
+  /** For how long the store has needed a checkpoint, or 0. */
   long dirtyNanos() {
-    return partway || versions.newestCut() > durableCut ? context.nowNanos() - dirtySinceNanos : 0;
+    return partway || versions.newestCut() > durableCut || store.hasLooseRows()
+        ? context.nowNanos() - dirtySinceNanos
+        : 0;
   }
 
   /** The buffer may be trimmed through this cut without this replica's losing anything. */

@@ -1,8 +1,8 @@
 package io.gridfold.tile;
 
 import io.gridfold.env.Hold;
+import io.gridfold.env.OutdatedException;
 import io.gridfold.store.Checkpoint;
-import io.gridfold.store.OutdatedException;
 import io.gridfold.store.TileStore;
 import org.jspecify.annotations.Nullable;
 

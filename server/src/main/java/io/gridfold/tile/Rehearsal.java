@@ -22,9 +22,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds out when a node that has caught up could take over from a peer. It repeats the searches
  * that its peers are doing, and throws the results away. That compiles the code which they need,
- * reads their files into the page cache, and has the hot index rebuilt for their windows. It is
- * over once half of them would fit in a third of the cores, so it waits for the index only under a
- * load that needs one, and not at all where no peer serves. Owned by the main loop.
+ * reads their files into the page cache, and has the slabs loaded for their windows. It is over
+ * once half of them would fit in a third of the cores, so it waits for the index only under a load
+ * that needs one, and not at all where no peer serves. Owned by the main loop.
  */
 public final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);

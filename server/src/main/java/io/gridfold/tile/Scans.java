@@ -4,6 +4,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.Hold;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.OutdatedException;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
@@ -11,7 +12,6 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.StoredRows;
-import io.gridfold.store.OutdatedException;
 import io.gridfold.store.TileVersion;
 import io.gridfold.tile.TileMessage.NextPage;
 import io.gridfold.tile.TileMessage.Outcome;
@@ -111,7 +111,7 @@ final class Scans {
     for (Pinned pinned : shares) {
       long bytes =
           tiles.follower(pinned.share().tile()) instanceof Follower follower
-              ? follower.store.size().memoryBytes()
+              ? follower.store.size().memoryBytes() + follower.store.size().headBytes()
               : 0;
       try {
         scans.computeIfAbsent(

@@ -1,36 +1,48 @@
 package io.gridfold.hot;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.env.Hold;
+import io.gridfold.reading.Box;
+import io.gridfold.store.Counters;
 import org.junit.jupiter.api.Test;
 
 class HotMemoryTest {
   private static final long HEAP_BYTES = 1_000;
 
   private final HotMemory memory =
-      new HotMemory(Runnable::run, () -> false, 1 << 20, HEAP_BYTES, _ -> {}, _ -> {});
+      new HotMemory(Runnable::run, 1 << 20, HEAP_BYTES, new Counters());
 
   @Test
   void aNewTileBeginsItsIndexAtTheCostOfTheOldestSlabs() {
     HotIndex closed = index();
-    memory.report(closed, new HotMemory.Use(1, HEAP_BYTES - 1, 0, 1));
-    assertFalse(memory.mayRebuild());
+    memory.report(closed, new HotMemory.Use(1, HEAP_BYTES - 1, 0, 0, 1, 0, 0));
+    assertEquals(0, memory.beginLoad(closed));
     assertTrue(memory.mayBegin());
 
     HotIndex live = index();
-    memory.report(live, new HotMemory.Use(1, 100, 100, 2));
+    memory.report(live, new HotMemory.Use(1, 100, 100, 0, 2, 0, 0));
     assertTrue(memory.mustShrink(closed));
     assertFalse(memory.mustShrink(live));
   }
 
   @Test
   void noneBeginsWhileTheHeadsHaveNoRoom() {
-    memory.report(index(), new HotMemory.Use(1, 700, 700, 1));
+    memory.report(index(), new HotMemory.Use(1, 800, 800, 0, 1, 0, 0));
     assertFalse(memory.mayBegin());
   }
 
+  @Test
+  void binsThatAreInNoFileAskForACheckpointAndAreNotDropped() {
+    HotIndex index = index();
+    memory.report(index, new HotMemory.Use(1 << 20, 1, 1, 100, Box.FOREVER, 0, 0));
+    assertFalse(memory.mustShrink(index));
+    assertTrue(memory.needsCheckpoint());
+  }
+
   private HotIndex index() {
-    return new HotIndex(HotShape.of(4, 1_000), memory, () -> {});
+    return new HotIndex(HotShape.of(4, 1_000), memory, () -> {}, Hold::close);
   }
 }

@@ -171,7 +171,9 @@ class CutsAndTagsTest {
     rig = new Rig(SETTINGS, Feed.Kind.TRAFFIC, 1);
     add(List.of(anywhere(5)));
     Manifest.Entry file = Manifest.decode("", rig.checkpoint().manifest()).segments().getFirst();
-    var old = new Manifest.Entry(file.number(), file.bytes(), file.crc32c(), null, false, 0);
+    var old =
+        new Manifest.Entry(
+            file.number(), file.bytes(), file.crc32c(), null, false, 0, Manifest.Kind.SEGMENT);
     AtomicFile.write(rig.disk, "tile/manifest", new Manifest(9, List.of(old)).encode());
     rig.restart();
     TileStore opened = rig.stores.open("tile", rig.damage::add);

@@ -45,8 +45,9 @@ class DroppedBinsTest {
         rig.store.foldTail();
         rig.settle();
       }
+      rig.checkpoint();
       var version = (Version) rig.store.current();
-      long fromMillis = version.hot().fromMillis();
+      long fromMillis = Math.max(LiveFeed.START_MILLIS, version.hot().memoryFromMillis());
       beginnings.add(fromMillis);
       pins.add(
           new Pin(version, rig.held.stream().filter(row -> row.time() >= fromMillis - 1).toList()));

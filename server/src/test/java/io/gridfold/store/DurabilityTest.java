@@ -7,9 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.env.AtomicFile;
+import io.gridfold.env.Checksums;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
+import io.gridfold.env.Stored;
 import io.gridfold.reading.Box;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -23,7 +26,7 @@ import net.jqwik.api.Property;
 /** What a store's files hold after checkpoints, power losses, copies, damage and a full disk. */
 class DurabilityTest {
   private static Rig sealed(long seed) {
-    var rig = new Rig(StoreSettings.tiny(), Feed.Kind.TRAFFIC, seed);
+    var rig = new Rig(StoreSettings.tiny(), Feed.traffic(seed), seed);
     rig.add(1);
     rig.grow(12, 20);
     rig.checkpoint();
@@ -152,6 +155,36 @@ class DurabilityTest {
     rig.disk.delete("tile/" + rig.disk.list("tile").getFirst());
     rig.scrub(new Scrub(), Long.MAX_VALUE);
     assertEquals(1, rig.damage.size());
+  }
+
+  @Example
+  void scrubbingAcceptsAManifestThatLacksLaterFields() {
+    var rig = new Rig(StoreSettings.tiny(), Feed.Kind.TRAFFIC, 1);
+    rig.add(1);
+    Manifest.Entry file = Manifest.decode("", rig.checkpoint().manifest()).segments().getFirst();
+    byte[] body =
+        Stored.encode(
+            Map.of(
+                "cut",
+                9,
+                "segments",
+                List.of(
+                    Map.of(
+                        "number",
+                        file.number(),
+                        "bytes",
+                        file.bytes(),
+                        "crc32c",
+                        file.crc32c(),
+                        "outline",
+                        file.outline()))));
+    AtomicFile.write(
+        rig.disk,
+        "tile/manifest",
+        ByteBuffer.allocate(body.length + 4).put(body).putInt(Checksums.crc32c(body)).array());
+    rig.store = rig.stores.open("tile", rig.damage::add);
+    rig.scrub(new Scrub(), Long.MAX_VALUE);
+    assertEquals(List.of(), rig.damage);
   }
 
   @Property(tries = 60)

@@ -12,7 +12,10 @@ final class Feed {
     ONE_POINT_AND_INSTANT,
     ONLY_SENSORS_DIFFER,
     FEW_OF_EVERYTHING,
-    EXTREMES
+    EXTREMES,
+
+    /** Nearly all on time, so that most rows go to slabs. */
+    LIVE
   }
 
   private static final long NOW = 1_800_000_000_000L;
@@ -20,14 +23,24 @@ final class Feed {
 
   private final Kind kind;
   private final Random random;
+  private final LiveFeed live;
   private final List<Reading> sent = new ArrayList<>();
 
   Feed(Kind kind, Random random) {
     this.kind = kind;
     this.random = random;
+    live = new LiveFeed(LiveFeed.Habit.NONE, 300, random);
+  }
+
+  /** One seed in two gets a feed whose rows are mostly in slabs. */
+  static Kind traffic(long seed) {
+    return seed % 2 == 0 ? Kind.LIVE : Kind.TRAFFIC;
   }
 
   List<Reading> next(int count) {
+    if (kind == Kind.LIVE) {
+      return live.next(count);
+    }
     int from = sent.size();
     for (int i = 0; i < count; i++) {
       sent.add(sent.isEmpty() || random.nextInt(3) > 0 ? fresh() : again());
@@ -49,7 +62,7 @@ final class Feed {
   private Reading fresh() {
     long speed = random.nextInt(1500) * 100_000L;
     return switch (kind) {
-      case TRAFFIC ->
+      case TRAFFIC, LIVE ->
           new Reading(
               sensor(),
               random.nextInt(200) == 0

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.hot.HotVersion;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
@@ -92,7 +93,8 @@ class HotIndexTest {
     rig.verify();
     rig.stores.pauseFolding(false);
     add(1_000);
-    assertEquals(0, ask(other).rowsBuffered());
+    assertEquals(0, rig.store.size().unfoldedRows());
+    assertEquals(rig.held.size() - hot().rows(), ask(other).rowsBuffered());
     rig.verify();
   }
 
@@ -141,6 +143,7 @@ class HotIndexTest {
   void aRegionScansOnlyItsEdgeAndARepeatedOneLess() {
     start(Habit.NONE, 1_024, 400_000, PLENTY, FOR_EVER, 1);
     add(200_000);
+    rig.checkpoint();
     long[] corners = {-900_000, 524_000_000, 900_000, 524_000_000, 900_000, 526_000_000};
     Region half = Region.of(List.of(new Stroke(Stroke.Kind.SHELL, 0, corners)));
     var totals = new Totals(1);
@@ -197,7 +200,7 @@ class HotIndexTest {
   void aNewTileIsInItsIndexFromItsFirstRow() {
     start(Habit.NONE, 1_024, 4_000, PLENTY, FOR_EVER, 1);
     add(5_000);
-    assertTrue(hotFromMillis() <= rig.held.stream().mapToLong(Reading::time).min().orElseThrow());
+    assertTrue(hotFromMillis() <= LiveFeed.START_MILLIS);
     rig.verify();
   }
 
@@ -219,16 +222,18 @@ class HotIndexTest {
   }
 
   @Test
-  void afterARestartItReachesBackAsFarAsQueriesDo() {
+  void afterARestartItLoadsAsFarBackAsQueriesReachAndBuildsNothing() {
     start(Habit.NONE, 64, 800, PLENTY, FOR_EVER, 1);
     add(40_000);
     restart();
+    long built = rig.counters.get("gridfold_store_built_rows_total");
     add(1_000);
     assertTrue(hotFromMillis() > feed.nowMillis() - 1_500);
     long wanted = feed.nowMillis() - 20_000;
     ask(Box.ALL.during(wanted, Box.FOREVER));
-    add(1_000);
+    rig.settle();
     assertTrue(hotFromMillis() <= wanted && hotFromMillis() > wanted - 10_000);
+    assertEquals(built, rig.counters.get("gridfold_store_built_rows_total"));
     rig.verify();
   }
 
@@ -237,6 +242,7 @@ class HotIndexTest {
     start(Habit.NONE, 256, 800, 1_500_000, FOR_EVER, 1);
     for (int i = 0; i < 60; i++) {
       add(3_000);
+      rig.checkpoint();
       assertTrue(rig.counters.get("gridfold_hot_bytes") <= 1_500_000 / 32 * 31);
     }
     assertTrue(hotFromMillis() > LiveFeed.START_MILLIS + 60_000);
@@ -251,13 +257,13 @@ class HotIndexTest {
   @Test
   void aTileThatHasEndedKeepsNoRowsInItsHeadAndStillTakesLateOnes() {
     start(Habit.NONE, 8_192, 4_000, PLENTY, FOR_EVER, 1);
-    add(40_000);
+    add(80_000);
     rig.checkpoint();
     rig.store.retain(Box.ALL.during(0, feed.nowMillis() + 3_000));
-    long open = ((Version) rig.store.current()).hot().headRows();
+    long open = hot().headRows();
     add(50);
     rig.checkpoint();
-    long closed = ((Version) rig.store.current()).hot().headRows();
+    long closed = hot().headRows();
     assertTrue(closed < open / 8, closed + " rows in heads, and " + open + " before");
     add(1_000);
     assertTrue(hotFromMillis() < feed.nowMillis() - 20_000);
@@ -267,47 +273,51 @@ class HotIndexTest {
   /** One head would need 25,000 or 100,000 rows, and an index may have 16,384. */
   @ParameterizedTest
   @EnumSource(names = {"SENT_AGAIN", "RESUMES"})
-  void disorderThatNoHeadCouldHoldLeavesTheIndexWholeAndQuick(Habit habit) {
+  void disorderThatNoHeadCouldHoldGoesToSideRunsAndTheFrontGoesOn(Habit habit) {
     start(habit, 256, 50_000, PLENTY, FOR_EVER, 1);
     for (int i = 0; i < 200; i++) {
       add(1_000);
-      assertTrue(hotFromMillis() <= LiveFeed.START_MILLIS);
-      assertTrue(((Version) rig.store.current()).hot().headRows() <= 8_192);
+      rig.checkpoint();
+      assertTrue(hot().hasFront());
+      assertTrue(hot().headRows() <= 8_192);
     }
     Totals recent = ask(Box.ALL.during(feed.nowMillis() - 150_001, feed.nowMillis()));
-    assertTrue(recent.rowsScanned() < recent.count(0) / 20, "scanned " + recent.rowsScanned());
+    assertTrue(recent.rowsScanned() < recent.count(0) / 3, "scanned " + recent.rowsScanned());
     rig.verify();
   }
 
-  /** Lanes end while the pool is full, and their last rows must wait for room. */
   @Test
   void aFullPoolAmidDisorderCostsOnlyTheOldestBins() {
-    start(Habit.SENT_AGAIN, 256, 50_000, 4_000_000, FOR_EVER, 1);
+    start(Habit.SENT_AGAIN, 256, 50_000, 1_000_000, FOR_EVER, 1);
     add(1_000);
     for (int i = 0; i < 300; i++) {
       add(1_000);
-      assertTrue(hotFromMillis() < feed.nowMillis() - 20_000);
+      rig.checkpoint();
+      assertTrue(hot().hasFront() && hot().memoryFromMillis() < feed.nowMillis() - 20_000);
     }
-    assertTrue(hotFromMillis() > LiveFeed.START_MILLIS + 100_000);
+    assertTrue(hotFromMillis() > LiveFeed.START_MILLIS + 50_000);
     rig.verify();
   }
 
+  /** The backlog has twenty times the rows of the feed. */
   @Test
-  void aBacklogsLaneLetsGoOfItsHeadOnceTheBacklogIsIn() {
+  void aBacklogNeitherFillsTheHeadNorEndsTheSlab() {
     start(Habit.NONE, 1_024, 40, PLENTY, FOR_EVER, 1);
-    add(20_000);
-    long calm = ((Version) rig.store.current()).hot().headRows();
-    for (int i = 0; i < 20; i++) {
+    add(40_000);
+    long calm = hot().headRows();
+    long held = hot().rows();
+    int slabs = hot().slabs().size();
+    for (int i = 0; i < 100; i++) {
       rig.add(
           rig.random
               .longs(1_000, LiveFeed.START_MILLIS, LiveFeed.START_MILLIS + 10_000)
               .mapToObj(time -> new Reading("b", time, rig.random.nextInt(100_000), 1, 0))
               .toList());
       add(50);
+      assertTrue(hot().headRows() < calm + 1_200);
     }
-    assertTrue(((Version) rig.store.current()).hot().headRows() > calm + 3_000);
-    add(400_000);
-    assertTrue(((Version) rig.store.current()).hot().headRows() < calm + 2_000);
+    assertEquals(slabs, hot().slabs().size());
+    assertTrue(hot().rows() > held + 4_800 && hot().rows() <= held + 5_000);
     rig.verify();
   }
 
@@ -324,6 +334,7 @@ class HotIndexTest {
       rig.settle();
     }
     add(12_000);
+    rig.checkpoint();
     assertTrue(hotFromMillis() < feed.nowMillis() - 2_000);
     assertTrue(
         ask(Box.ALL.during(feed.nowMillis() - 2_000, feed.nowMillis())).rowsScanned() < 1_000);
@@ -357,7 +368,7 @@ class HotIndexTest {
         rig.work(rig.random.nextInt(4));
       }
       Version version = (Version) rig.store.current();
-      everHot |= version.hot() != null;
+      everHot |= !version.hot().slabs().isEmpty();
       if (i % 3 == 0) {
         List<Reading> held = List.copyOf(rig.held);
         Runnable verify = () -> BruteForce.verifyTotals(version, held, Box.ALL, rig.random);
@@ -400,7 +411,12 @@ class HotIndexTest {
     return totals;
   }
 
+  /** From this time on, the on-time rows are in memory. */
   private long hotFromMillis() {
-    return ((Version) rig.store.current()).hot().fromMillis();
+    return Math.max(hot().memoryFromMillis(), hot().slabs().getFirst().rows().fromMillis());
+  }
+
+  private HotVersion hot() {
+    return ((Version) rig.store.current()).hot();
   }
 }

@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LocatorsTest {
-  private final Rig rig = new Rig(StoreSettings.tiny(), Feed.Kind.TRAFFIC, 1);
+  private final Rig rig = new Rig(StoreTest.TINY_AND_COLD, Feed.Kind.TRAFFIC, 1);
   private final List<Reading> sent = new ArrayList<>();
 
   /** New rows of all ages, and a few that were sent before. */

@@ -33,7 +33,7 @@ class PeriodTest {
 
   /** Replaces the rig's store by one with the same rows in one such segment. */
   static Run rewrite(Rig rig, Box period, int slices, int leafRows) {
-    List<Run> runs = rig.checkpoint().files().stream().map(Checkpoint.File::run).toList();
+    List<Run> runs = rig.checkpoint().files().stream().map(file -> (Run) file.body()).toList();
     var folder = new Folder(rig.disk, new Mappings(rig.disk, 1 << 20), FOLDER);
     folder.clear();
     Segment segment =
@@ -114,7 +114,7 @@ class PeriodTest {
     rewrite(rig, Box.ALL, 2, 64);
     var place = new Box(30, 70, 30, 3_000, 0, Box.FOREVER);
     long expected = rig.held.stream().filter(reading -> reading.in(place)).count();
-    Run run = rig.store.durable().files().getFirst().run();
+    Run run = (Run) rig.store.durable().files().getFirst().body();
     byte[] bytes = rig.disk.bytes(FOLDER + "/1.segment");
     int refused = 0;
     for (int bit = 0; bit < 8 * bytes.length; bit += 7) {

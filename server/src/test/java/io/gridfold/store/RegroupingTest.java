@@ -3,6 +3,7 @@ package io.gridfold.store;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.cell.Run;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
@@ -177,7 +178,9 @@ class RegroupingTest {
     rig.stores.allowRegrouping(false);
     age(rig);
     rig.settle();
-    assertTrue(rig.store.durable().files().stream().noneMatch(file -> file.run().hasPeriod()));
+    assertTrue(
+        rig.store.durable().files().stream()
+            .noneMatch(file -> file.body() instanceof Run run && run.hasPeriod()));
     rig.stores.allowRegrouping(true);
     age(rig);
     rig.settle();

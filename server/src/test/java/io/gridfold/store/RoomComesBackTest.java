@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.OutdatedException;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
@@ -48,6 +49,9 @@ class RoomComesBackTest {
     stores = new NodeStores(disk, tasks::add, new Counters(), SETTINGS);
     store = stores.create("tile", damage::add);
     seal(5_000);
+    // This ends the head and the slab.
+    seal(0);
+    assertTrue(disk.list("tile").stream().anyMatch(name -> name.endsWith(".slab")));
   }
 
   @Test
@@ -64,7 +68,7 @@ class RoomComesBackTest {
   }
 
   @Test
-  void soDoExpiredSegments() throws IOException {
+  void soDoExpiredFiles() throws IOException {
     TileVersion before = store.current();
     store.retain(Box.ALL.during(0, 1));
     tick(1 + Mappings.LINGER_TICKS);
@@ -75,6 +79,14 @@ class RoomComesBackTest {
 
   @Test
   void aHoldKeepsItsOwnFilesButNoLaterOnesOrLocators() throws IOException {
+    // Only rows that go to segments ask for locators.
+    ((NodeStores) stores).hotMemory.allowBeginning(false);
+    List<Reading> again = List.copyOf(held);
+    delete();
+    tick(3 * Mappings.LINGER_TICKS);
+    store = stores.create("tile", damage::add);
+    store.add(cut, List.of(Reading.rows(again)));
+    seal(0);
     TileVersion first = store.current();
     var firstRows = new LinkedHashSet<>(held);
     int firstFiles = store.durable().files().size();
@@ -98,7 +110,7 @@ class RoomComesBackTest {
 
   @Test
   void theAddressesOfADiscardedFileCanStillBeRead() {
-    MemorySegment file = disk.map("tile/1.segment");
+    MemorySegment file = disk.map("tile/" + disk.list("tile").getFirst());
     disk.discard(file);
     assertEquals(0, file.get(ValueLayout.JAVA_BYTE, file.byteSize() - 1));
     assertEquals(-1, file.mismatch(MemorySegment.ofArray(new byte[(int) file.byteSize()])));

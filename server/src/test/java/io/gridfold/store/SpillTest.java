@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.reading.Box;
+import java.util.ArrayList;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -18,14 +19,16 @@ class SpillTest {
   private List<Reading> heldBefore;
 
   private void spill(long seed) {
-    rig = new Rig(StoreSettings.tiny(), Feed.Kind.TRAFFIC, seed);
+    rig = new Rig(StoreSettings.tiny(), Feed.traffic(seed), seed);
     rig.add(1);
     rig.grow(12, 20);
     cutBefore = rig.checkpoint().cut();
     heldBefore = List.copyOf(rig.held);
     rig.cut++;
     for (int piece = 0; piece < 8; piece++) {
-      List<Reading> readings = rig.feed.next(30);
+      var readings = new ArrayList<>(rig.feed.next(30));
+      // A spill leaves the head alone, so it might else have nothing to write.
+      readings.add(new Reading("late", piece, 0, 0, 1));
       rig.held.addAll(readings);
       rig.store.addSome(rig.cut, List.of(Reading.rows(readings)));
       if (piece == 4) {

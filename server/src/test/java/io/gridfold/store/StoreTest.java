@@ -23,8 +23,7 @@ class StoreTest {
   private static final Box EAST = new Box(0, 1 << 30, 0, 1 << 30, 0, Box.FOREVER);
 
   /** With no hot index, so that the tails and segments answer. */
-  private static final StoreSettings TINY_AND_COLD =
-      new StoreSettings(4, 8, 4, 16, 96, 2_000, 4096, 0);
+  static final StoreSettings TINY_AND_COLD = new StoreSettings(4, 8, 4, 16, 96, 2_000, 4096, 0);
 
   private static final StoreSettings MEDIUM =
       new StoreSettings(100, 150, 3, 1500, 4000, 1000, 1 << 14, 0);
@@ -64,7 +63,7 @@ class StoreTest {
       cars.set(rig.random.nextInt(cars.size()), 1_000 + round);
     }
 
-    Run run = rig.checkpoint().files().getFirst().run();
+    Run run = (Run) rig.checkpoint().files().getFirst().body();
     assertEquals(rig.held.stream().map(Reading::sensor).distinct().count(), run.sensorCount());
     rig.add(List.copyOf(rig.held));
     rig.verify();
@@ -102,6 +101,8 @@ class StoreTest {
     var rig = new Rig(StoreSettings.tiny(), kind, seed);
     rig.add(1);
     rig.grow(30, 20);
+    rig.checkpoint();
+    // The second ends the open slab.
     long cut = rig.checkpoint().cut();
     Reading corner = new ArrayList<>(rig.held).get(rig.random.nextInt(rig.held.size()));
     var box =

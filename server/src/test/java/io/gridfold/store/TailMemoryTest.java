@@ -43,7 +43,7 @@ class TailMemoryTest {
     var small = new Rig(StoreSettings.standard(cacheBytes, 0), Feed.Kind.TRAFFIC, 1);
     String sensor = "x".repeat(sensorBytes);
     small.add(IntStream.range(0, 30_000).mapToObj(i -> new Reading(sensor, i, 2, 3, 4)).toList());
-    List<Tail> tails = ((Version) small.store.current()).closed();
+    List<Tail> tails = ((Version) small.store.current()).tails().arrivals();
     assertFalse(tails.isEmpty());
     for (Tail tail : tails) {
       assertTrue(tail.contents().sensorBytes().length + 16 <= 512 << 10);

@@ -1,6 +1,5 @@
 package io.gridfold.store;
 
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.reading.Box;
@@ -117,7 +116,7 @@ class WalkTest {
       fold(rig, feed.next(50));
     }
     rig.add(feed.next(100));
-    assertNotNull(((Version) rig.store.current()).hot());
+    assertTrue(((Version) rig.store.current()).hot().rows() > 1_000);
     verify(rig);
   }
 

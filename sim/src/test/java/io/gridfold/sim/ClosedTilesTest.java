@@ -40,7 +40,9 @@ class ClosedTilesTest {
   }
 
   private static List<String> segments(Member node) {
-    return node.host().disk().paths().stream().filter(path -> path.endsWith(".segment")).toList();
+    return node.host().disk().paths().stream()
+        .filter(path -> path.matches(".*\\.(segment|slab|head)"))
+        .toList();
   }
 
   private static void await(Scene scene, String complaint, BooleanSupplier fine) {

@@ -118,6 +118,7 @@ class HealingTest {
     Settings settings =
         Settings.tiny()
             .with("memoryBytes", 1L << 19)
+            .with("hotBytes", 0L)
             .with("checkpointNanos", 3_600 * SECONDS)
             .with("tileMaxRows", 1L << 20)
             .with("tileRowsPerSecond", 1 << 20);

@@ -11,7 +11,8 @@ import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The files tell which readings came after a cut, wherever those have been moved since. */
 class IncrementTest {
@@ -20,12 +21,15 @@ class IncrementTest {
   private final World world = new World(1);
   private final Settings settings =
       Settings.tiny().with("tileMaxRows", 500L).with("tileRowsPerSecond", 1_000);
-  private final Rig rig = Rig.start(world, settings, 4, 4);
+  private Rig rig;
   private final List<String> written = new ArrayList<>();
   private final List<Long> cutsBefore = new ArrayList<>();
 
-  @Test
-  void anIncrementIsWholeAndSmallAfterAHandOverAndADrain() {
+  /** A head's rows share one cut, and so do a slab's. A tiny slab has about 80. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIncrementIsWholeAndSmallAfterAHandOverAndADrain(boolean slabs) {
+    rig = Rig.start(world, slabs ? settings : settings.with("hotBytes", 0L), 4, 4);
     rig.health().await();
     while (world.meters().count("gridfold_tile_splits_total") == 0) {
       assertTrue(written.size() < 5_000, "no layer took over");
@@ -42,7 +46,9 @@ class IncrementTest {
       List<String> added = written.subList(ROWS * write, written.size());
       List<String> found = rig.audit().storedSince(cutsBefore.get(write), write % 3);
       assertTrue(found.containsAll(added), "readings after write " + write + " were missed");
-      assertTrue(found.size() < 3 * added.size(), found.size() + " for " + added.size());
+      assertTrue(
+          found.size() < 3 * added.size() + (slabs ? 80 : 0),
+          found.size() + " for " + added.size());
     }
   }
 

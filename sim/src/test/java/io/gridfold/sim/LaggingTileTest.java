@@ -30,11 +30,15 @@ class LaggingTileTest {
   private int writeWhileLagging(int count) {
     scene.write(scene.rig.anyNode(), scene.newReadings(20));
     scene.awaitTrim();
+    // Until then, the next checkpoint would write a lost head again.
+    scene.world.runFor(SECONDS);
     List<Member> replicas = scene.replicas();
     scene.swallow((_, message) -> message instanceof TileMessage.FileBytes);
     for (Member node : replicas.subList(0, count)) {
       var disk = node.host().disk();
-      disk.paths().stream().filter(path -> path.endsWith(".segment")).forEach(disk::loseFile);
+      disk.paths().stream()
+          .filter(path -> path.matches(".*\\.(segment|slab|head)"))
+          .forEach(disk::loseFile);
     }
     scene.world.runFor(2 * SECONDS);
     Member gateway = replicas.getLast();

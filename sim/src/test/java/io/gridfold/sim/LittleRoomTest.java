@@ -126,8 +126,9 @@ class LittleRoomTest {
     scene.finish();
   }
 
+  /** With tiny slabs, a tile's replicas could differ fourfold in size. */
   private static Settings settings() {
-    return Scene.oneTile().with("reserveBytes", RESERVE_BYTES);
+    return Scene.oneTile().with("reserveBytes", RESERVE_BYTES).with("hotBytes", 0L);
   }
 
   private void start(int nodes) {
@@ -176,7 +177,7 @@ class LittleRoomTest {
 
   private static List<String> segments(Member node) {
     return node.host().disk().paths().stream()
-        .filter(path -> path.endsWith(".segment") && !path.contains("incoming"))
+        .filter(path -> path.matches(".*\\.(segment|slab|head)") && !path.contains("incoming"))
         .toList();
   }
 

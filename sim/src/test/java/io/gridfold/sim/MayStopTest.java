@@ -128,7 +128,7 @@ class MayStopTest {
   }
 
   private static List<String> segments(SimDisk disk) {
-    return disk.paths().stream().filter(path -> path.endsWith(".segment")).toList();
+    return disk.paths().stream().filter(path -> path.matches(".*\\.(segment|slab|head)")).toList();
   }
 
   /** The third loses its segments too, so all rests on the one that was damaged. */

@@ -35,8 +35,7 @@ class NoRoomToDeleteTest {
     assertEquals(List.of(), paths(host, "intake/spare-"));
     assertEquals(1, paths(host, "/manifest").size());
     assertTrue(
-        paths(host, ".segment").size()
-            <= paths(scene.nodes().getLast().host(), ".segment").size() + 3);
+        paths(host, "tiles/").size() <= paths(scene.nodes().getLast().host(), "tiles/").size() + 3);
     assertTrue(host.disk().paths().size() < files);
   }
 

@@ -34,6 +34,8 @@ class OutOfStepTest {
     var scene = new Scene(1, Scene.oneTile(), 3);
     scene.write(scene.rig.anyNode(), scene.newReadings(50));
     scene.awaitTrim();
+    // Until then, the next checkpoint would write a lost head again.
+    scene.world.runFor(SECONDS);
     var seen = new ArrayList<Message>();
     scene
         .world
@@ -46,7 +48,7 @@ class OutOfStepTest {
         });
     var disk = scene.replicas().getFirst().host().disk();
     disk.paths().stream()
-        .filter(path -> path.endsWith(".segment"))
+        .filter(path -> path.matches(".*\\.(segment|slab|head)"))
         .toList()
         .forEach(disk::loseFile);
     scene.world.runFor(10 * SECONDS);

@@ -221,7 +221,7 @@ class SalvageTest {
         path ->
             path.matches("intake/.*|tiles/.*/manifest")
                 ? null
-                : path.replaceFirst("/(\\d+\\.segment)", "/incoming/$1"));
+                : path.replaceFirst("/(\\d+\\.(segment|slab|head))", "/incoming/$1"));
     Files.write(dir.resolve("copying/tiles/1-1/incoming/99.segment"), new byte[] {1, 2, 3});
     salvage("copying");
     assertEquals(written, saved.size());

@@ -25,6 +25,11 @@ class SimulationTest {
             "tile_copies",
             "seals",
             "compactions",
+            "slab_parts",
+            "slab_joins",
+            "slab_drops",
+            "slab_loads",
+            "side_rows",
             "buffer_trims",
             "ledger_snapshots")) {
       long seeds = sweep.counts().get("gridfold_" + mechanism + "_total").seeds();

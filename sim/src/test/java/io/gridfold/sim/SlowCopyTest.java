@@ -28,8 +28,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A tile takes longer to copy than the buffer, or the leader, waits for it. */
 class SlowCopyTest {
+  /** The paces are set for the size of a row in a segment. In a tiny slab it takes twice that. */
   private static final Settings SETTINGS =
-      Scene.oneTile().with("copyBytesPerSecond", 131_072L).with("bufferBytes", 32_768L);
+      Scene.oneTile()
+          .with("hotBytes", 0L)
+          .with("copyBytesPerSecond", 131_072L)
+          .with("bufferBytes", 32_768L);
 
   /** So slow that 25 late rows a second outrun a copy, which keeps a long run cheap. */
   private static final Settings CRAWLING =
@@ -40,6 +44,27 @@ class SlowCopyTest {
   @Test
   void itGetsItsThirdCopyWhileTheFeedGoesOn() {
     Scene scene = loseAReplicaUnderAFeed(SETTINGS, 1L << 30);
+    scene.finish();
+  }
+
+  /** The peer replaces its head and joins its parts meanwhile. */
+  @Test
+  void soDoesATileOfSlabs() {
+    var scene =
+        new Scene(
+            1,
+            SETTINGS
+                .with("hotBytes", 1L << 20)
+                .with("binRows", 64)
+                .with("recentMillis", 3_600_000L)
+                .with("copyBytesPerSecond", 32_768L),
+            4);
+    scene.feed(scene.rig.anyNode(), 20 * SECONDS);
+    List<Member> replicas = scene.replicas();
+    scene.rig.cluster().remove(replicas.getLast());
+    scene.feed(replicas.getFirst(), 40 * SECONDS);
+    assertEquals(List.of(3, 3), healthyReplicas(scene));
+    assertTrue(scene.world.meters().count("gridfold_slab_joins_total") > 0);
     scene.finish();
   }
 

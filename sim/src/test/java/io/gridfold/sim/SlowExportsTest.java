@@ -39,7 +39,10 @@ class SlowExportsTest {
 
   /** Short tails make the unsealed memory grow in small steps. */
   private final Settings settings =
-      Settings.standard(HEAP_BYTES).with("checkpointNanos", 3_600 * SECONDS).with("tailRows", 250);
+      Settings.standard(HEAP_BYTES)
+          .with("checkpointNanos", 3_600 * SECONDS)
+          .with("tailRows", 250)
+          .with("hotBytes", 0L);
 
   private Rig rig = Rig.start(world, settings, 1, 1);
   private Member node = rig.anyNode();

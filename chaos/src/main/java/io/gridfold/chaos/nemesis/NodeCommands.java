@@ -43,6 +43,7 @@ record NodeCommands(LocalCluster.Plan plan) {
           Map.entry("page-bytes", Integer.toString(64 << 10)),
           Map.entry("leaf-rows", "64"),
           Map.entry("tail-rows", "256"),
+          Map.entry("bin-rows", "32"),
           Map.entry("slab-rows", "4096"),
           Map.entry("segment-rows", "32768"));
 

@@ -117,7 +117,9 @@ class DamagedFolderIT {
   private static List<Path> segments(TestCluster.Node node) throws IOException {
     try (var paths =
         Files.find(
-            Path.of(node.dir(), "tiles"), 2, (file, _) -> file.toString().endsWith(".segment"))) {
+            Path.of(node.dir(), "tiles"),
+            2,
+            (file, _) -> file.toString().matches(".*\\.(segment|slab|head)"))) {
       return paths.toList();
     }
   }

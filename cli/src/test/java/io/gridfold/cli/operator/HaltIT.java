@@ -42,7 +42,8 @@ class HaltIT {
       Path tiles = Path.of(cluster.node(0).dir(), "tiles");
       Gridfold.await(
           "a checkpoint", () -> cluster.json(0, "/v1/status").get("buffer_bytes").asLong() == 0);
-      try (var files = Files.find(tiles, 2, (file, _) -> file.toString().endsWith(".segment"))) {
+      try (var files =
+          Files.find(tiles, 2, (file, _) -> file.toString().matches(".*\\.(segment|slab|head)"))) {
         for (Path segment : files.toList()) {
           Files.write(segment, new byte[0]);
         }

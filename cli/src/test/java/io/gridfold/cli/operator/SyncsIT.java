@@ -106,7 +106,7 @@ class SyncsIT {
           all(call ->
               call.isCreation()
                   && isIn(call, tile)
-                  && call.path().endsWith(".segment")
+                  && call.path().matches(".*\\.(segment|slab|head)")
                   && call.ended() < commit.began())) {
         requireWhole(creation.path(), commit);
         requireSync(tile.toString(), creation.ended(), commit.began());

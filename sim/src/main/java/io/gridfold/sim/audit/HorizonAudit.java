@@ -28,11 +28,8 @@ public final class HorizonAudit implements Member.Watcher {
 
   private static final long TICK_MILLIS = 100;
 
-  /**
-   * @param mayBeAhead it was set while the cluster could not lower a horizon yet
-   * @param voters the fewest that the ledger has had since the horizon last moved
-   */
-  private record Known(Dataset dataset, long plannedAfterNanos, boolean mayBeAhead, int voters) {}
+  /** {@code mayBeAhead}: it was set while the cluster could not lower a horizon yet. */
+  private record Known(Dataset dataset, long plannedAfterNanos, boolean mayBeAhead) {}
 
   private final World world;
   private final History history;
@@ -40,6 +37,9 @@ public final class HorizonAudit implements Member.Watcher {
 
   /** Only their clocks move a horizon. */
   private final Set<NodeId> everVoted = new HashSet<>();
+
+  /** Wrong clocks may have been a majority of fewer voters than there are now. */
+  private boolean hadWrongMajority;
 
   private long clusterId;
   private long seenCut;
@@ -57,6 +57,9 @@ public final class HorizonAudit implements Member.Watcher {
       return;
     }
     everVoted.addAll(view.map().header().voters().current());
+    hadWrongMajority |=
+        world.skewedClocks(everVoted)
+            >= Voters.majority(view.map().header().voters().current().size());
     long cut = view.map().header().catalogCut();
     if (cut > seenCut) {
       for (var sent : history.datasets()) {
@@ -86,10 +89,7 @@ public final class HorizonAudit implements Member.Watcher {
       return null;
     }
     boolean mayBeAhead = !view.map().has(Feature.FALLING_HORIZONS);
-    int voters = view.map().header().voters().current().size();
-    int fewest = before == null ? voters : Math.min(voters, before.voters);
-    boolean stays = before != null && before.dataset.horizonMillis() == now.horizonMillis();
-    known.put(now.name(), new Known(now, seenAtNanos, mayBeAhead, stays ? fewest : voters));
+    known.put(now.name(), new Known(now, seenAtNanos, mayBeAhead));
     if (before == null) {
       return now.horizonMillis() == 0 ? null : "began with a horizon";
     }
@@ -104,7 +104,7 @@ public final class HorizonAudit implements Member.Watcher {
     if (risenMillis < 0
         && !isLonger(now, before.dataset)
         && !before.mayBeAhead
-        && world.skewedClocks(everVoted) < Voters.majority(fewest)) {
+        && !hadWrongMajority) {
       return "fell for no reason from " + before.dataset;
     }
     boolean commanded = view.map().header().commandCut() == view.map().header().catalogCut();

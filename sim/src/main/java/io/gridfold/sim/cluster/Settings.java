@@ -31,6 +31,7 @@ public record Settings(Tuning tuning, StoreSettings store, int cores) {
     long giveUpNanos = world.pick(List.of(1_500L, 3_000L, 20_000L)) * MILLIS;
     return tiny()
         .with("memoryBytes", memoryBytes)
+        .with("hotBytes", memoryBytes / 8)
         .with("giveUpNanos", giveUpNanos)
         .with("dropVoterNanos", giveUpNanos / 3)
         .with("checkpointNanos", world.pick(List.of(100L, 500L, 500L, 2_000L)) * MILLIS)

@@ -1,0 +1,306 @@
+package io.gridfold.hot;
+
+import io.gridfold.cell.Sensors;
+import io.gridfold.env.Work;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.StoredRows;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The front of a busy tile's feed: a head with the rows whose bins are still open, the slab that
+ * those bins go to, and the table of that slab's sensors. Each slab's bins, splits and value code
+ * are chosen for the rows that it begins with. One thread uses it at a time.
+ */
+final class Front {
+  /** A front that takes fewer rows than one in so many has lost touch with its feed. */
+  private static final int LOST_ONE_IN = 64;
+
+  private static final long MOST_TABLE_BYTES = 1 << 29;
+
+  private record Open(SlabWriter writer, TileSlab slab) {}
+
+  private final HotShape shape;
+  private final HotMemory memory;
+  private final Readers readers;
+  private final RecentRows recent;
+  private final Consumer<TileSlab> onSlab;
+  private final long untilMillis;
+  private Head head = new Head(Splits.NONE, 0);
+  private Sensors sensors = Sensors.expecting(0, 0);
+  private @Nullable Open open;
+
+  /** The last slab that has ended, until the next begins. */
+  private @Nullable SlabWriter ended;
+
+  private long closedUntilMillis;
+  private long closedBins;
+  private long lastCut;
+  private long offeredLately;
+  private long takenLately;
+  private boolean lost;
+
+  /** A new slab's first bin is known to end no earlier than this. */
+  private long beginAtMillis;
+
+  private int mostBinBits = Bins.MOST_BIN_BITS;
+
+  /** How many rows the head had when it was last divided. */
+  private int dividedRows;
+
+  /** It takes only rows in a box's times, and hands on each slab once that has a bin. */
+  Front(HotShape shape, HotMemory memory, Readers readers, Box times, Consumer<TileSlab> onSlab) {
+    this.shape = shape;
+    this.memory = memory;
+    this.readers = readers;
+    this.onSlab = onSlab;
+    recent = new RecentRows(shape);
+    closedUntilMillis = times.fromMillis();
+    untilMillis = times.untilMillis();
+  }
+
+  long closedUntilMillis() {
+    return closedUntilMillis;
+  }
+
+  long closedBins() {
+    return closedBins;
+  }
+
+  /** None of the rows that it has taken was first stored after this cut. */
+  long lastCut() {
+    return lastCut;
+  }
+
+  boolean isLost() {
+    return lost;
+  }
+
+  int headRows() {
+    return head.rows();
+  }
+
+  HeadRows head() {
+    return new HeadRows(head.view(), ids());
+  }
+
+  private SensorIds ids() {
+    return new SensorIds(sensors.size(), sensors.offsets(), sensors.bytes());
+  }
+
+  long heapBytes() {
+    return head.bytes() + sensors.heapBytes() + recent.bytes();
+  }
+
+  /** Takes those of a range of rows whose bins are open, and leaves the late and the misdated. */
+  void take(StoredRows offered, int from, int until, SideRows left, BuildScratch scratch) {
+    Rows rows = offered.rows();
+    long[] times = rows.timeMillis();
+    recent.noteTimes(times, from, until, closedUntilMillis);
+    long reachMillis = Math.min(untilMillis, recent.reachMillis());
+    Columns onTime = scratch.second.clear();
+    for (int first = from, end = from; first < until; first = end) {
+      int most = Math.min(until, first + Sensors.BATCH);
+      while (end < most && times[end] >= closedUntilMillis && times[end] < reachMillis) {
+        end++;
+      }
+      if (end > first) {
+        onTime.append(
+            rows, first, end, sensors.number(rows.sensorBytes(), rows.sensorOffsets(), first, end));
+        continue;
+      }
+      while (end < until && (times[end] < closedUntilMillis || times[end] >= reachMillis)) {
+        end++;
+      }
+      left.add(offered, first, end);
+    }
+    lastCut = Math.max(lastCut, offered.cuts().last());
+    count(until - from, onTime.size);
+    add(onTime, scratch);
+  }
+
+  private void count(int offered, int taken) {
+    offeredLately += offered;
+    takenLately += taken;
+    if (offeredLately > shape.mostHeadRows() / 4) {
+      lost = LOST_ONE_IN * takenLately < offeredLately;
+      offeredLately = 0;
+      takenLately = 0;
+    }
+  }
+
+  private void add(Columns onTime, BuildScratch scratch) {
+    Work.ROW_FOLDED.count(onTime.size);
+    recent.notePlaces(onTime);
+    head.add(onTime, scratch);
+    if (open != null && open.writer.overflowsWith(onTime, shape.binRows())) {
+      // The head still begins with the slower feed, which would ask for bins as long again.
+      mostBinBits = open.writer.slab().binBits - 2;
+      finish();
+    }
+    if (open == null && head.rows() > 2 * dividedRows + HotShape.PART_ROWS) {
+      divideHead(scratch);
+    }
+  }
+
+  /** Takes a step toward closing the bins that few more rows will come for. */
+  boolean closeSettled(BuildScratch scratch) {
+    return closeIfRoom(recent.settledMillis(), scratch);
+  }
+
+  /**
+   * Takes a step toward less heap, and says whether there was one. Either the slab ends, and with
+   * it the table of sensors that do not come again, or a bin closes before its time.
+   */
+  boolean shrink(BuildScratch scratch) {
+    if (open != null && sensors.size() > 2L * head.rows() + shape.binRows()) {
+      finish();
+      divideHead(scratch);
+      return true;
+    }
+    return head.rows() > shape.leastHeadRows() && closeIfRoom(Box.FOREVER, scratch);
+  }
+
+  /** Large heads are slow to search and to copy. */
+  boolean isLarge() {
+    return head.rows() > shape.mostHeadRows() / 2 || sensors.heapBytes() > MOST_TABLE_BYTES;
+  }
+
+  /**
+   * Takes a step toward closing the bins that end by a time, and says whether there was one. A bin
+   * that finds no room stays in the head until older ones have made some.
+   */
+  boolean closeIfRoom(long settledMillis, BuildScratch scratch) {
+    try {
+      return head.rows() > 0
+          && (open == null
+              ? beginSlab(settledMillis, scratch)
+              : close(open, settledMillis, scratch));
+    } catch (BlockPool.FullException _) {
+      if (memory.pool.isNearlyFull()) {
+        memory.onNoRoom();
+      } else {
+        // A block this large would cost every tile its old bins. A new slab's blocks are small.
+        finish();
+      }
+      return false;
+    }
+  }
+
+  private boolean close(Open into, long settledMillis, BuildScratch scratch) {
+    long binUntilMillis = into.writer.nextUntilMillis();
+    if (binUntilMillis > settledMillis) {
+      return false;
+    }
+    Columns rows = head.read(0, binUntilMillis, scratch.first);
+    head.splits.descend(rows, head.splits.depth - head.depth);
+    boolean added = into.writer.add(rows, scratch);
+    if (added) {
+      recent.noteBin(rows.size, into.writer.slab().binBits);
+      head = head.from(binUntilMillis);
+      if (settledMillis == Box.FOREVER && head.rows() < rows.size) {
+        // Most of its room was for that bin.
+        head = head.from(0);
+      }
+      into.slab.lastCut = lastCut;
+      closedUntilMillis = binUntilMillis;
+      closedBins++;
+    }
+    if (!added || into.writer.isFull()) {
+      finish();
+    }
+    return true;
+  }
+
+  /** Whether a quarter of the open slab lies before a time. Only a finished slab is trimmed. */
+  boolean hasMuchBefore(long millis) {
+    if (open == null) {
+      return false;
+    }
+    long fromMillis = open.writer.slab().fromMillis;
+    return millis > fromMillis + (closedUntilMillis - fromMillis) / 4;
+  }
+
+  /** Ends the slab that is open, if one is. */
+  void finish() {
+    if (open instanceof Open(SlabWriter writer, TileSlab slab)) {
+      writer.finish();
+      // It keeps the last ids that it is shown.
+      var _ = slab.stored.version(ids());
+      slab.finished = true;
+      ended = writer.isEmpty() ? ended : writer;
+      open = null;
+    }
+  }
+
+  /** With no slab to take its splits from, the head gets its own. */
+  private void divideHead(BuildScratch scratch) {
+    Columns rows = head.read(0, Box.FOREVER, scratch.second);
+    int depth = HotShape.headDepth(2 * rows.size);
+    replaceHead(RecentRows.draw(rows, depth), depth, rows, scratch);
+  }
+
+  /** No slab's bins use the table now, so it keeps only the head's sensors. */
+  private void replaceHead(Splits splits, int depth, Columns rows, BuildScratch scratch) {
+    sensors = sensors.only(rows.sensors, rows.size);
+    head = new Head(splits, depth);
+    head.add(rows, scratch);
+    dividedRows = rows.size;
+  }
+
+  /**
+   * Its bins are the shortest that hold enough rows, unless the first would reach from stragglers
+   * far into the feed. That one is closed at once, so it fits.
+   */
+  private boolean beginSlab(long settledMillis, BuildScratch scratch) {
+    long fromMillis = head.firstMillis();
+    if (settledMillis < Math.max(beginAtMillis, fromMillis + 1)) {
+      return false;
+    }
+    Columns all = head.read(0, Box.FOREVER, scratch.first);
+    int[] rowsByBits = new int[Long.SIZE + 1];
+    for (int row = 0; row < all.size; row++) {
+      int bits = Long.SIZE - Long.numberOfLeadingZeros(all.times[row] - fromMillis);
+      rowsByBits[Math.max(Bins.STEP_BITS, bits)]++;
+    }
+    int binBits = Bins.STEP_BITS;
+    int rows = rowsByBits[binBits];
+    // A bin that closes before its time must not take the whole head, and the feed's next seconds.
+    int enough = settledMillis == Box.FOREVER ? all.size / 3 : Integer.MAX_VALUE;
+    while (10L * rows < 7L * shape.binRows(binBits)
+        && rows <= enough
+        && binBits < mostBinBits
+        && rowsByBits[binBits + 1] < 2 * shape.binRows(binBits) + HotShape.PART_ROWS
+        && fromMillis + (1L << binBits) <= settledMillis) {
+      rows += rowsByBits[++binBits];
+    }
+    beginAtMillis = fromMillis + (1L << binBits);
+    if (beginAtMillis > settledMillis) {
+      return false;
+    }
+    mostBinBits = Bins.MOST_BIN_BITS;
+    Splits splits = recent.draw(rows);
+    memory.onSplits(splits.leaves() - 1);
+    Columns first = scratch.second.choose(all, fromMillis, beginAtMillis);
+    ValueCode code = ended == null ? SlabWriter.firstCode(first) : ended.nextCode(first);
+    int depth =
+        Math.clamp(HotShape.headDepth(all.size), splits.depth - Slab.CELL_BITS, splits.depth);
+    replaceHead(splits, depth, all, scratch);
+    var writer =
+        new SlabWriter(
+            new Slab(shape, fromMillis, binBits, splits, code), readers, shape.slabBins(), rows);
+    var begun = new Open(writer, new TileSlab(new StoredSlab(writer)));
+    open = begun;
+    try {
+      return close(begun, settledMillis, scratch);
+    } finally {
+      if (writer.isEmpty()) {
+        begun.slab.stored.close(IllegalStateException::new);
+        open = null;
+      } else {
+        onSlab.accept(begun.slab);
+      }
+    }
+  }
+}

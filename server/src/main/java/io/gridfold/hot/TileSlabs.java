@@ -1,0 +1,190 @@
+package io.gridfold.hot;
+
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.OutdatedException;
+import io.gridfold.reading.Box;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tile's slabs in order of time, and which of their bins are in memory. The oldest are dropped
+ * when the node needs the room, and are loaded again when queries ask for them and there is room to
+ * spare. Neither changes an answer. One thread uses it at a time.
+ */
+final class TileSlabs {
+  private record Loading(
+      TileSlab slab, SlabLoad load, CompletableFuture<Optional<DamagedFileException>> ended) {}
+
+  private final HotMemory memory;
+  private final Consumer<TileSlab> closer;
+  private final List<TileSlab> all = new ArrayList<>();
+  private @Nullable Loading loading;
+
+  /** After damage, or a load that found no room, until the next checkpoint. */
+  private boolean loadFailed;
+
+  /** The closer gets each slab that it lets go of. */
+  TileSlabs(HotMemory memory, Consumer<TileSlab> closer) {
+    this.memory = memory;
+    this.closer = closer;
+  }
+
+  void add(TileSlab slab) {
+    all.add(slab);
+    all.sort(Comparator.comparingLong(each -> each.stored.fromMillis()));
+  }
+
+  /** The open slab, if there is one, names its sensors by these ids. */
+  List<TileSlab.At> versions(SensorIds ids) {
+    return all.stream()
+        .map(slab ->
+            new TileSlab.At(
+                slab,
+                slab.finished ? slab.stored.version() : slab.stored.version(ids),
+                slab.lastCut,
+                slab.finished))
+        .toList();
+  }
+
+  long sum(ToLongFunction<StoredSlab> measure) {
+    long sum = 0;
+    for (TileSlab slab : all) {
+      sum += measure.applyAsLong(slab.stored);
+    }
+    return sum;
+  }
+
+  /** The times around one that no slab has. There are none if a slab has that one. */
+  Box gapAround(long millis) {
+    long from = 0;
+    for (TileSlab slab : all) {
+      if (slab.stored.fromMillis() > millis) {
+        return Box.ALL.during(from, from > millis ? from : slab.stored.fromMillis());
+      }
+      from = Math.max(from, slab.stored.untilMillis());
+    }
+    return Box.ALL.during(from, from > millis ? from : Box.FOREVER);
+  }
+
+  /** Every bin from this time on is in memory. */
+  long memoryFromMillis() {
+    return lastIncomplete() instanceof TileSlab slab ? slab.stored.memoryFromMillis() : 0;
+  }
+
+  private @Nullable TileSlab lastIncomplete() {
+    for (TileSlab slab : all.reversed()) {
+      if (slab.stored.memoryFromMillis() > slab.stored.fromMillis()) {
+        return slab;
+      }
+    }
+    return null;
+  }
+
+  /** When the oldest bins begin that are both in memory and in a file, if there are any. */
+  long droppableFromMillis() {
+    return firstDroppable() instanceof StoredSlab slab ? slab.memoryFromMillis() : Box.FOREVER;
+  }
+
+  /** Whether the first group of those ends by a time. */
+  boolean isDroppableBy(long millis) {
+    return firstDroppable() instanceof StoredSlab slab && slab.droppableUntilMillis() <= millis;
+  }
+
+  /** Frees a group of those bins, and says whether there was one. */
+  boolean dropOldest() {
+    boolean dropped = firstDroppable() instanceof StoredSlab slab && slab.dropOldest();
+    memory.counters.drops().accept(dropped ? 1 : 0);
+    return dropped;
+  }
+
+  private @Nullable StoredSlab firstDroppable() {
+    for (TileSlab slab : all) {
+      if (slab.stored.droppableUntilMillis() < Box.FOREVER) {
+        return slab.stored;
+      }
+    }
+    return null;
+  }
+
+  /** Lets go of the slabs that have left the tile, and says whether there were any. */
+  boolean forgetGone() {
+    List<TileSlab> gone = all.stream().filter(TileSlab::isGone).toList();
+    all.removeAll(gone);
+    gone.forEach(closer);
+    return !gone.isEmpty();
+  }
+
+  void close() {
+    all.forEach(closer);
+    all.clear();
+  }
+
+  /**
+   * If bins from the wanted time on are missing, begins to load the latest, but none before the
+   * reach.
+   */
+  void beginLoad(long wantedMillis, long reachMillis, HotIndex index) {
+    if (loading != null
+        || loadFailed
+        || !(lastIncomplete() instanceof TileSlab slab)
+        || slab.stored.memoryFromMillis() <= wantedMillis) {
+      return;
+    }
+    long roomBytes = memory.beginLoad(index);
+    if (roomBytes == 0) {
+      return;
+    }
+    // Each load copies what the slab has in memory, so it takes as much as fits.
+    long untilMillis = slab.stored.memoryFromMillis();
+    long most = untilMillis - Math.max(reachMillis, slab.stored.fromMillis());
+    for (long millis = most; millis > most / 8; millis /= 2) {
+      if (slab.stored.beginLoad(untilMillis - millis) instanceof SlabLoad load
+          && load.bytes() <= roomBytes) {
+        var begun = new Loading(slab, load, new CompletableFuture<>());
+        loading = begun;
+        memory.background.execute(() -> {
+          begun.ended.complete(run(load));
+          index.wake.run();
+        });
+        return;
+      }
+    }
+    loadFailed = true;
+    memory.endLoad();
+  }
+
+  private static Optional<DamagedFileException> run(SlabLoad load) {
+    try {
+      load.run();
+    } catch (DamagedFileException damage) {
+      return Optional.of(damage);
+    } catch (OutdatedException _) {
+      // Its files were replaced while it waited for a thread.
+    }
+    return Optional.empty();
+  }
+
+  /** Takes in a load that has ended, and says whether one had. Its turn is then over. */
+  boolean finishLoad(Consumer<DamagedFileException> onDamage) {
+    if (!(loading instanceof Loading done) || !done.ended.isDone()) {
+      return false;
+    }
+    loading = null;
+    loadFailed = !done.slab.stored.finishLoad(done.load);
+    memory.counters.loads().accept(loadFailed ? 0 : 1);
+    done.ended.join().ifPresent(onDamage);
+    return true;
+  }
+
+  /** Call it now and then. */
+  void age() {
+    all.forEach(slab -> slab.stored.forgetTotals());
+    loadFailed = false;
+  }
+}

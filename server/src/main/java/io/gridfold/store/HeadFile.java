@@ -1,0 +1,159 @@
+package io.gridfold.store;
+
+import io.gridfold.env.Checksums;
+import io.gridfold.env.Disk;
+import io.gridfold.env.Mappable;
+import io.gridfold.env.Turn;
+import io.gridfold.hot.HotVersion;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsCodec;
+import io.gridfold.reading.StoredRows;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that were in a head at one checkpoint. It is read only to open or to copy the tile, and
+ * the next checkpoint replaces it. It is a row of frames: a length, a CRC32C and a body. A body is
+ * the length of some {@link RowsCodec encoded rows}, those, and then two bytes for each row's tags
+ * if any has some.
+ */
+final class HeadFile implements TileFile, Mappable {
+  /** The words of its outline. */
+  private static final int ROWS = 0;
+
+  private static final int UNTIL_MILLIS = 1;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private final Manifest.Entry file;
+  private final MappedFile mapped;
+  private volatile @Nullable MemorySegment bytes;
+
+  /** The same, once it must stay. */
+  private @Nullable MemorySegment kept;
+
+  HeadFile(Manifest.Entry file, MappedFile mapped) {
+    this.file = file;
+    this.mapped = mapped;
+  }
+
+  /** Writes a version's head, and returns the file's outline. */
+  static long[] write(HotVersion hot, Consumer<ByteBuffer> out) {
+    for (Iterator<StoredRows> batches = hot.scanHead(Box.ALL); batches.hasNext(); ) {
+      Turn.giveWay();
+      Rows rows = batches.next().rows();
+      byte[] encoded = RowsCodec.encode(rows);
+      int tags = Math.min(rows.size(), rows.tags().length);
+      int length = Integer.BYTES + encoded.length + Character.BYTES * tags;
+      ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + length);
+      frame
+          .putInt(length)
+          .putInt(0)
+          .putInt(encoded.length)
+          .put(encoded)
+          .asCharBuffer()
+          .put(rows.tags(), 0, tags);
+      out.accept(
+          frame
+              .putInt(Integer.BYTES, Checksums.crc32c(frame.array(), HEADER_BYTES, length))
+              .rewind());
+    }
+    return new long[] {hot.headRows(), hot.headTimes().untilMillis()};
+  }
+
+  /** Hands on the rows of each sound frame, and says whether all were. */
+  static boolean read(Disk disk, String path, Consumer<Rows> sink) {
+    long size = disk.size(path);
+    long at = 0;
+    boolean sound = true;
+    while (at + HEADER_BYTES <= size) {
+      ByteBuffer header = ByteBuffer.wrap(disk.read(path, at, HEADER_BYTES));
+      int length = header.getInt();
+      at += HEADER_BYTES;
+      if (length < Integer.BYTES || length > size - at) {
+        return false;
+      }
+      byte[] body = disk.read(path, at, length);
+      at += length;
+      if (header.getInt() == Checksums.crc32c(body)) {
+        sink.accept(decode(ByteBuffer.wrap(body)));
+      } else {
+        sound = false;
+      }
+    }
+    return sound && at == size;
+  }
+
+  private static Rows decode(ByteBuffer body) {
+    byte[] encoded = new byte[body.getInt()];
+    body.get(encoded);
+    char[] tags = new char[body.remaining() / Character.BYTES];
+    body.asCharBuffer().get(tags);
+    Rows rows = RowsCodec.decode(encoded);
+    return new Rows(
+        rows.size(),
+        rows.timeMillis(),
+        rows.latE7(),
+        rows.lonE7(),
+        rows.valueE6(),
+        rows.sensorOffsets(),
+        rows.sensorBytes(),
+        tags);
+  }
+
+  static int rows(Manifest.Entry file) {
+    return (int) Objects.requireNonNull(file.outline())[ROWS];
+  }
+
+  @Override
+  public int rows() {
+    return rows(file);
+  }
+
+  /** All its rows are earlier than this. */
+  long untilMillis() {
+    return Objects.requireNonNull(file.outline())[UNTIL_MILLIS];
+  }
+
+  @Override
+  public Manifest.Entry file() {
+    return file;
+  }
+
+  @Override
+  public Mappable body() {
+    return this;
+  }
+
+  @Override
+  public MappedFile mapped() {
+    return mapped;
+  }
+
+  @Override
+  public MemorySegment bytes(long from, long length) {
+    return map(false).asSlice(from, length);
+  }
+
+  @Override
+  public void keepMapped() {
+    var _ = map(true);
+  }
+
+  @Override
+  public void unmap() {
+    bytes = null;
+  }
+
+  private synchronized MemorySegment map(boolean keep) {
+    MemorySegment known = kept != null ? kept : bytes;
+    known = known != null ? known : mapped.mapFor(this);
+    bytes = known;
+    kept = keep ? known : kept;
+    return known;
+  }
+}
