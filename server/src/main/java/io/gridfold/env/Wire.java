@@ -26,7 +26,11 @@ public final class Wire {
 
   /** Throws a runtime exception unless the bytes are exactly one such value. */
   public static <T> T decode(byte[] bytes, Class<T> type) {
-    var in = ByteBuffer.wrap(bytes);
+    return decode(ByteBuffer.wrap(bytes), type);
+  }
+
+  /** The same. The value shares no bytes with the buffer. */
+  public static <T> T decode(ByteBuffer in, Class<T> type) {
     Object value = Layout.of(type).read(in);
     if (value == null || in.hasRemaining()) {
       throw new IllegalArgumentException("the bytes are not one " + type.getSimpleName());

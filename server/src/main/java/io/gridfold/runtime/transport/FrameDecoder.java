@@ -14,12 +14,18 @@ import org.jspecify.annotations.Nullable;
  * it arrives, so a large one takes no direct memory.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
+  private final BodyArrays arrays;
+
   /** The first frame comes from a stranger, and is only a {@link Hello}. */
   private int maxBodyBytes = 4096;
 
   private @Nullable PeerFrame frame;
   private int filled;
   private int checksum;
+
+  FrameDecoder(BodyArrays arrays) {
+    this.arrays = arrays;
+  }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
@@ -30,10 +36,10 @@ final class FrameDecoder extends ByteToMessageDecoder {
     if (frame == null) {
       return;
     }
-    int count = Math.min(in.readableBytes(), frame.body().length - filled);
+    int count = Math.min(in.readableBytes(), frame.length() - filled);
     in.readBytes(frame.body(), filled, count);
     filled += count;
-    if (filled == frame.body().length) {
+    if (filled == frame.length()) {
       if (frame.checksum() != checksum) {
         throw corrupt(in, "a message fails its checksum");
       }
@@ -60,7 +66,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
       throw corrupt(in, "a message may have " + maxBodyBytes + " bytes, but has " + bodyBytes);
     }
     checksum = in.readInt();
-    return new PeerFrame(in.skipBytes(1).readString(tagBytes, US_ASCII), new byte[bodyBytes]);
+    return new PeerFrame(
+        in.skipBytes(1).readString(tagBytes, US_ASCII), arrays.take(bodyBytes), bodyBytes);
   }
 
   /** Nothing after a bad frame can be trusted to start a frame. */

@@ -27,8 +27,11 @@ final class Lane {
   /** A connection is dead when its bytes go unacknowledged, or unread, for this long. */
   private static final int UNACKNOWLEDGED_MILLIS = 3_000;
 
+  private static final int MOST_KEPT_BYTES = 6 << 20;
   private static final int LEAST_STEP_BYTES = 4 << 10;
   private static final int MOST_STEP_BYTES = 256 << 10;
+
+  final BodyArrays bodyArrays;
 
   private final PeerNetwork network;
   private final boolean bulk;
@@ -42,6 +45,7 @@ final class Lane {
   Lane(PeerNetwork network, boolean bulk, PeerThreads threads) {
     this.network = network;
     this.bulk = bulk;
+    bodyArrays = new BodyArrays(Math.min(network.settings().queueBytes() / 64, MOST_KEPT_BYTES));
     this.thread = bulk ? threads.bulk() : threads.main();
   }
 

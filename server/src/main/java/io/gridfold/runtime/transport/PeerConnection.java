@@ -23,7 +23,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<PeerFrame> {
   private final Lane lane;
   private final PeerSettings settings;
   private final @Nullable Link dialler;
-  private final FrameDecoder decoder = new FrameDecoder();
+  private final FrameDecoder decoder;
 
   /** The links that use it: the peer's, and a seed's if it was dialled as one. */
   private final List<Link> links = new ArrayList<>(1);
@@ -40,6 +40,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<PeerFrame> {
     this.lane = lane;
     this.settings = lane.network().settings();
     this.dialler = dialler;
+    decoder = new FrameDecoder(lane.bodyArrays);
   }
 
   /** Takes over a connected socket, which a link dialled or else this node accepted. */
@@ -90,9 +91,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<PeerFrame> {
     if (peer != null) {
       inUseUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(IDLE_SECONDS / 2);
       lane.network().deliver(peer, process, frame);
+      lane.bodyArrays.giveBack(frame.body());
       return;
     }
-    Hello hello = Wire.decode(frame.body(), Hello.class);
+    Hello hello = Wire.decode(frame.view(), Hello.class);
     if (dialler == null) {
       // Also to a node that is refused, which can then say why.
       greet(hello.from());

@@ -15,11 +15,15 @@ import java.util.zip.CRC32C;
  * the tag's length (1), the tag, and the body.
  *
  * @param tag the simple name of the record's class
- * @param body the record as {@link Wire} encodes it
+ * @param body the record as {@link Wire} encodes it, in its first {@code length} bytes
  */
-record PeerFrame(String tag, byte[] body) {
+record PeerFrame(String tag, byte[] body, int length) {
   static final int FIXED_BYTES = 9;
   static final int MAX_BODY_BYTES = 512 << 20;
+
+  PeerFrame(String tag, byte[] body) {
+    this(tag, body, body.length);
+  }
 
   static PeerFrame of(Object record) {
     return new PeerFrame(tagOf(record.getClass()), Wire.encode(record));
@@ -36,9 +40,13 @@ record PeerFrame(String tag, byte[] body) {
     return pieces;
   }
 
+  ByteBuffer view() {
+    return ByteBuffer.wrap(body, 0, length);
+  }
+
   /** All that comes before the body. */
   ByteBuffer head() {
-    return head(tag, List.of(ByteBuffer.wrap(body)));
+    return head(tag, List.of(view()));
   }
 
   private static ByteBuffer head(String tag, List<ByteBuffer> body) {
@@ -60,11 +68,11 @@ record PeerFrame(String tag, byte[] body) {
 
   /** Sends it by itself, on a connection where no other frame is partly sent. */
   void writeTo(Channel channel) {
-    var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(head(), ByteBuffer.wrap(body)));
+    var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(head(), view()));
   }
 
   int checksum() {
-    return checksum(tag, List.of(ByteBuffer.wrap(body)));
+    return checksum(tag, List.of(view()));
   }
 
   private static int checksum(String tag, List<ByteBuffer> body) {

@@ -133,7 +133,7 @@ public final class PeerNetwork implements Network {
   /** Decodes a frame on the lane's loop, and hands it to the main loop. */
   void deliver(NodeId from, long fromProcess, PeerFrame frame) {
     Class<? extends Message> type = types.get(frame.tag());
-    int bytes = frame.body().length;
+    int bytes = frame.length();
     if (type == null) {
       complain("Ignored a kind of message from " + from + ", which may run a newer version.");
     }
@@ -141,7 +141,7 @@ public final class PeerNetwork implements Network {
       traffic.dropped.accept(1);
       return;
     }
-    Message message = Wire.decode(frame.body(), type);
+    Message message = Wire.decode(frame.view(), type);
     traffic.received.accept(1);
     undeliveredBytes.addAndGet(bytes);
     main.execute(() -> {

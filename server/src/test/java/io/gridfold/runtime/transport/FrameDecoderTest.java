@@ -3,6 +3,7 @@ package io.gridfold.runtime.transport;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.netty.buffer.ByteBufUtil;
@@ -29,7 +30,7 @@ class FrameDecoderTest {
       random.nextBytes(frames[i].body());
       stream.writeBytes(bytes(frames[i]));
     }
-    var channel = new EmbeddedChannel(new FrameDecoder());
+    var channel = new EmbeddedChannel(new FrameDecoder(new BodyArrays(0)));
     while (stream.isReadable()) {
       int count = Math.min(stream.readableBytes(), 1 + random.nextInt(1 << random.nextInt(9)));
       channel.writeInbound(Unpooled.copiedBuffer(stream.readSlice(count)));
@@ -42,12 +43,29 @@ class FrameDecoderTest {
   }
 
   @Test
+  void aShortFrameUsesTheArrayOfALongOneThatWasGivenBack() {
+    var arrays = new BodyArrays(100);
+    var channel = new EmbeddedChannel(new FrameDecoder(arrays));
+    byte[] used = {9, 9, 9, 9, 9};
+    arrays.giveBack(used);
+    for (byte i = 1; i <= 2; i++) {
+      channel.writeInbound(Unpooled.wrappedBuffer(bytes(new PeerFrame("Tag", new byte[] {i}))));
+    }
+
+    PeerFrame first = channel.readInbound();
+    PeerFrame second = channel.readInbound();
+    assertSame(used, first.body());
+    assertEquals(ByteBuffer.wrap(new byte[] {1}), first.view());
+    assertEquals(ByteBuffer.wrap(new byte[] {2}), second.view());
+  }
+
+  @Test
   void noFlippedBitGivesAFrame() {
     byte[] sound = bytes(new PeerFrame("Tag", new byte[] {1, 2, 3, 4, 5, 6, 7}));
     for (int bit = 0; bit < 8 * sound.length; bit++) {
       byte[] damaged = sound.clone();
       damaged[bit / 8] ^= (byte) (1 << (bit % 8));
-      var channel = new EmbeddedChannel(new FrameDecoder());
+      var channel = new EmbeddedChannel(new FrameDecoder(new BodyArrays(0)));
       assertThrows(
           CorruptedFrameException.class,
           () -> channel.writeInbound(Unpooled.wrappedBuffer(damaged, new byte[5000])));
@@ -57,7 +75,7 @@ class FrameDecoderTest {
 
   @Test
   void aStrangerCannotAskForMuchMemory() {
-    var channel = new EmbeddedChannel(new FrameDecoder());
+    var channel = new EmbeddedChannel(new FrameDecoder(new BodyArrays(0)));
     var head = Unpooled.wrappedBuffer(new PeerFrame("Hello", new byte[5000]).head());
     assertThrows(CorruptedFrameException.class, () -> channel.writeInbound(head));
   }
