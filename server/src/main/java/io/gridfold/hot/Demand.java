@@ -13,6 +13,7 @@ final class Demand {
   static final int WAYS = 8;
 
   private static final int MOST_USES = 4;
+  private static final long NOT_ASKED = Long.MIN_VALUE;
 
   /** {@code asked} has the hashes of places that have been asked for once. */
   private record Places(int[] asked, int[] hashes, @Nullable SavedBox[] boxes) {}
@@ -24,8 +25,12 @@ final class Demand {
 
   private final AtomicLong serials = new AtomicLong();
   private final Runnable onEarlier;
-  private volatile long fromMillis = Long.MAX_VALUE;
-  private volatile long formerFromMillis = Long.MAX_VALUE;
+
+  /** Where the feed's bins end. Times count back from there, since most windows trail the feed. */
+  volatile long newestMillis;
+
+  private volatile long ageMillis = NOT_ASKED;
+  private long formerAgeMillis = NOT_ASKED;
 
   Demand(HotShape shape, Runnable onEarlier) {
     this.onEarlier = onEarlier;
@@ -89,20 +94,22 @@ final class Demand {
   }
 
   void want(long millis) {
-    if (millis < fromMillis) {
-      fromMillis = millis;
+    long age = newestMillis - millis;
+    if (age > ageMillis) {
+      ageMillis = age;
       onEarlier.run();
     }
   }
 
   /** Forgets the times that were asked for before the last call. */
   void age() {
-    formerFromMillis = fromMillis;
-    fromMillis = Long.MAX_VALUE;
+    formerAgeMillis = ageMillis;
+    ageMillis = NOT_ASKED;
   }
 
-  /** The earliest time at which a query that reached into the slabs has lately begun. */
+  /** Where the query that has lately reached furthest back would begin now. */
   long fromMillis() {
-    return Math.min(fromMillis, formerFromMillis);
+    long age = Math.max(ageMillis, formerAgeMillis);
+    return age == NOT_ASKED ? Long.MAX_VALUE : newestMillis - age;
   }
 }

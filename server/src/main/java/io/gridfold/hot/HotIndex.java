@@ -27,9 +27,11 @@ public final class HotIndex {
   private final Demand demand;
   private final TileSlabs slabs;
   private @Nullable Front front;
+  private volatile ReplicaRank rank = ReplicaRank.KEEPER;
+  private long era;
 
-  /** Where the feed's bins end. */
-  private long newestMillis;
+  /** It keeps no bins in memory that end by this time. */
+  private long reachMillis;
 
   private long offeredRows;
   private long offeredAtCheckpoint;
@@ -83,7 +85,7 @@ public final class HotIndex {
       slabs.add(slab);
       if (slab.lastCut >= newestCut) {
         newestCut = slab.lastCut;
-        newestMillis = slab.stored.untilMillis();
+        demand.newestMillis = slab.stored.untilMillis();
       }
     }
   }
@@ -98,6 +100,14 @@ public final class HotIndex {
         front != null,
         slabs.memoryFromMillis(),
         demand);
+  }
+
+  /** Any thread may call it. */
+  public void setRank(ReplicaRank newRank) {
+    if (rank != newRank) {
+      rank = newRank;
+      wake.run();
+    }
   }
 
   /** Whether it takes rows. */
@@ -160,7 +170,7 @@ public final class HotIndex {
         && ((memory.mustShrink(this) && slabs.dropOldest())
             || open.closeSettled(scratch)
             || ((open.isLarge() || memory.mustCloseEarly(this)) && open.shrink(scratch)))) {
-      newestMillis = open.closedUntilMillis();
+      demand.newestMillis = open.closedUntilMillis();
       any = true;
       report();
     }
@@ -191,14 +201,20 @@ public final class HotIndex {
     if (front instanceof Front open) {
       any |= tend(open, kept, left);
     }
-    long reachMillis = Math.max(kept.fromMillis(), newestMillis - shape.spanMillis());
+    if (era != memory.era()) {
+      era = memory.era();
+      demand.age();
+      slabs.age();
+    }
+    reachMillis = Math.max(kept.fromMillis(), demand.newestMillis - shape.spanMillis());
     report();
 
-    if ((memory.mustShrink(this) || slabs.isDroppableBy(reachMillis)) && slabs.dropOldest()) {
+    if ((memory.mustShrink(this) || slabs.droppableUntilMillis() <= reachMillis)
+        && slabs.dropOldest()) {
       report();
       return true;
     }
-    slabs.beginLoad(Math.max(demand.fromMillis(), reachMillis), reachMillis, this);
+    slabs.beginLoad(wantedMillis(), reachMillis, this);
     return any;
   }
 
@@ -231,7 +247,6 @@ public final class HotIndex {
       }
     }
     offeredAtCheckpoint = offeredRows;
-    demand.age();
     slabs.age();
   }
 
@@ -255,8 +270,20 @@ public final class HotIndex {
             slabs.sum(StoredSlab::heapBytes) + frontBytes,
             frontBytes,
             slabs.sum(slab -> slab.files().isEmpty() ? slab.poolBytes() : slab.unsavedBytes()),
-            slabs.droppableFromMillis(),
-            newestMillis,
-            demand.fromMillis()));
+            droppable(),
+            slabs.nextLoad(wantedMillis()) instanceof SlabLoad load
+                ? new HotMemory.Missing(rank, load.bytes())
+                : null));
+  }
+
+  private long wantedMillis() {
+    return Math.max(demand.fromMillis(), reachMillis);
+  }
+
+  private HotMemory.@Nullable Droppable droppable() {
+    long untilMillis = slabs.droppableUntilMillis();
+    return untilMillis == Box.FOREVER
+        ? null
+        : new HotMemory.Droppable(new Worth(untilMillis > wantedMillis(), rank), untilMillis);
   }
 }

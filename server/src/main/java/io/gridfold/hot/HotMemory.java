@@ -1,13 +1,14 @@
 package io.gridfold.hot;
 
 import io.gridfold.env.Meters;
-import io.gridfold.reading.Box;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
@@ -15,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The memory of a node's hot indexes. Once the pool is nearly full, or their share of the heap is,
- * the index with the oldest bins that are in a file is asked to drop those. Any thread may call it.
+ * the index whose oldest saved bins have the least {@link Worth} is asked to drop those. Bins that
+ * queries miss are loaded into spare room, or in place of ones that are worth less. Any thread may
+ * call it.
  */
 public final class HotMemory {
   /**
@@ -23,20 +26,30 @@ public final class HotMemory {
    *
    * @param frontBytes the part of the heap that its head and its table of sensors take
    * @param unsavedBytes the part of the pool that only a checkpoint can make droppable
-   * @param droppableFromMillis when the oldest bins that it could drop begin, or else for ever
-   * @param newestMillis where its feed's bins end
-   * @param wantedFromMillis the earliest time that queries have lately asked for
+   * @param droppable the oldest bins that it could drop, if there are any
+   * @param missing the next bins that it would load, if queries have lately asked for any
    */
   record Use(
       long poolBytes,
       long heapBytes,
       long frontBytes,
       long unsavedBytes,
-      long droppableFromMillis,
-      long newestMillis,
-      long wantedFromMillis) {
-    static final Use NONE = new Use(0, 0, 0, 0, Box.FOREVER, 0, Box.FOREVER);
+      @Nullable Droppable droppable,
+      @Nullable Missing missing) {
+    static final Use NONE = new Use(0, 0, 0, 0, null, null);
   }
+
+  /** A group of bins that is both in memory and in a file. */
+  record Droppable(Worth worth, long untilMillis) {
+    static final Comparator<Droppable> FIRST_TO_GO =
+        Comparator.comparing(Droppable::worth).thenComparingLong(Droppable::untilMillis);
+  }
+
+  /** Bins that are only in a file, and the room that they would take. */
+  record Missing(ReplicaRank rank, long bytes) {}
+
+  /** A query counts as recent for one to two times so many ticks. */
+  private static final int TICKS_AN_ERA = 300;
 
   /** What the indexes count. */
   record Counters(
@@ -47,22 +60,31 @@ public final class HotMemory {
   final Counters counters;
   private final long mostHeapBytes;
   private final Map<HotIndex, Use> uses = new LinkedHashMap<>();
-  private final Set<HotIndex> waitingToLoad = new LinkedHashSet<>();
   private long poolBytes;
   private long heapBytes;
   private long frontBytes;
   private long unsavedBytes;
   private int fronts;
+  private long ticks;
   private boolean loading;
   private boolean allowed = true;
 
+  /** The indexes that miss bins, by rank, with the bytes of those. No rank is empty. */
+  private final TreeMap<ReplicaRank, Map<HotIndex, Long>> missing = new TreeMap<>();
+
+  private volatile int coldRanks;
+
   /** A block has found no hole, and nothing has been dropped since. */
   private boolean lacksRoom;
+
+  /** What the indexes held when that last happened in this era, or else the pool's size. */
+  private long usableBytes;
 
   public HotMemory(Executor background, long mostPoolBytes, long mostHeapBytes, Meters meters) {
     this.background = background;
     this.mostHeapBytes = mostHeapBytes;
     pool = new BlockPool(mostPoolBytes);
+    usableBytes = pool.capacityBytes;
     counters =
         new Counters(
             meters.gauge("gridfold_hot_bytes", "Memory held by the slabs of recent rows"),
@@ -84,13 +106,13 @@ public final class HotMemory {
   /** Whether bins that are in no file take room that is needed. */
   public synchronized boolean needsCheckpoint() {
     return unsavedBytes > pool.capacityBytes / 2
-        || (unsavedBytes > 0 && isOver() && oldest() == null);
+        || (unsavedBytes > 0 && isOver() && firstToGo() == null);
   }
 
   /** An index that uses nothing is forgotten. */
   synchronized void report(HotIndex index, Use use) {
     Use before = uses.getOrDefault(index, Use.NONE);
-    if (use.poolBytes == 0 && use.heapBytes == 0) {
+    if (use.poolBytes == 0 && use.heapBytes == 0 && use.missing == null) {
       uses.remove(index);
     } else {
       uses.put(index, use);
@@ -102,7 +124,10 @@ public final class HotMemory {
     unsavedBytes += use.unsavedBytes - before.unsavedBytes;
     fronts += Long.signum(use.frontBytes) - Long.signum(before.frontBytes);
     counters.bytes.accept(poolBytes);
-    if (isOver() && oldest() instanceof HotIndex other && !other.equals(index)) {
+    if (!Objects.equals(use.missing, before.missing)) {
+      noteMissing(index, use.missing);
+    }
+    if (toShrink() instanceof HotIndex other && !other.equals(index)) {
       other.wake.run();
     }
     if (areFrontsOver() && use.frontBytes > before.frontBytes && !mustCloseEarly(index)) {
@@ -110,10 +135,37 @@ public final class HotMemory {
     }
   }
 
+  private void noteMissing(HotIndex index, @Nullable Missing bins) {
+    missing.values().removeIf(some -> some.remove(index) != null && some.isEmpty());
+    if (bins != null) {
+      missing.computeIfAbsent(bins.rank, _ -> new LinkedHashMap<>()).put(index, bins.bytes);
+    }
+    coldRanks = missing.keySet().stream().mapToInt(ReplicaRank::bit).sum();
+  }
+
+  /** The {@link ReplicaRank#bit}s of the indexes whose files must answer recent queries. */
+  public int coldRanks() {
+    return coldRanks;
+  }
+
+  /** Call it ten times a second. A tile that is no longer written has nothing else to wake it. */
+  public synchronized void tick() {
+    if (++ticks % TICKS_AN_ERA == 0) {
+      usableBytes = pool.capacityBytes;
+      List.copyOf(uses.keySet()).forEach(index -> index.wake.run());
+    }
+    wakeLoaders();
+  }
+
+  synchronized long era() {
+    return ticks / TICKS_AN_ERA;
+  }
+
   /** The holes may all be too small, however many bytes are free. */
   synchronized void onNoRoom() {
     lacksRoom = !uses.isEmpty();
-    if (oldest() instanceof HotIndex index) {
+    usableBytes = poolBytes;
+    if (firstToGo() instanceof HotIndex index) {
       index.wake.run();
     }
   }
@@ -139,7 +191,22 @@ public final class HotMemory {
   }
 
   synchronized boolean mustShrink(HotIndex index) {
-    return isOver() && index.equals(oldest());
+    return index.equals(toShrink());
+  }
+
+  private @Nullable HotIndex toShrink() {
+    return isOver() ? firstToGo() : toDisplace();
+  }
+
+  /** A search visits each load apart, so room is made for a whole one. */
+  private @Nullable HotIndex toDisplace() {
+    return !missing.isEmpty()
+            && spareBytes() <= Collections.max(missing.lastEntry().getValue().values())
+            && firstToGo() instanceof HotIndex index
+            && uses.getOrDefault(index, Use.NONE).droppable instanceof Droppable bins
+            && bins.worth.compareTo(new Worth(true, missing.lastKey())) < 0
+        ? index
+        : null;
   }
 
   /** The rest of the pool is for holes, and for what is added before bins have been dropped. */
@@ -159,32 +226,54 @@ public final class HotMemory {
 
   /**
    * Returns how many bytes an index may load. Unless that is none, it has the turn until {@link
-   * #endLoad}. One load runs at a time, and only into spare room.
+   * #endLoad}. One load runs at a time, and the highest rank goes first.
    */
   synchronized long beginLoad(HotIndex index) {
-    long roomBytes = pool.capacityBytes / 8 * 7 - poolBytes;
-    if (roomBytes <= 0 || heapBytes > mostHeapBytes / 8 * 7 || lacksRoom) {
-      return 0;
-    }
-    if (loading) {
-      waitingToLoad.add(index);
+    if (!loaders().contains(index)) {
       return 0;
     }
     loading = true;
-    return roomBytes;
+    return spareBytes();
   }
 
   synchronized void endLoad() {
     loading = false;
-    List<HotIndex> woken = List.copyOf(waitingToLoad);
-    waitingToLoad.clear();
-    woken.forEach(index -> index.wake.run());
+    wakeLoaders();
+  }
+
+  /** Ends a turn in which nothing fitted. The next tick offers another. */
+  synchronized void passLoad() {
+    loading = false;
+  }
+
+  private void wakeLoaders() {
+    List.copyOf(loaders()).forEach(index -> index.wake.run());
+  }
+
+  /** Those of which one may begin a load. */
+  private Set<HotIndex> loaders() {
+    return loading || missing.isEmpty() || spareBytes() <= 0 || toShrink() != null
+        ? Set.of()
+        : missing.lastEntry().getValue().keySet();
+  }
+
+  /** Loads stop well short of where drops begin, or each would undo the other. */
+  private long spareBytes() {
+    return heapBytes > mostHeapBytes / 8 * 7 ? 0 : usableBytes / 8 * 7 - poolBytes;
   }
 
   /** Null if no index has bins to drop. */
-  private @Nullable HotIndex oldest() {
-    HotIndex index = uses.isEmpty() ? null : least(Use::droppableFromMillis);
-    return uses.getOrDefault(index, Use.NONE).droppableFromMillis < Box.FOREVER ? index : null;
+  private @Nullable HotIndex firstToGo() {
+    HotIndex first = null;
+    Droppable least = null;
+    for (var entry : uses.entrySet()) {
+      if (entry.getValue().droppable instanceof Droppable bins
+          && (least == null || Droppable.FIRST_TO_GO.compare(bins, least) < 0)) {
+        first = entry.getKey();
+        least = bins;
+      }
+    }
+    return first;
   }
 
   private HotIndex least(ToLongFunction<Use> measure) {

@@ -26,8 +26,8 @@ final class TileSlabs {
   private final List<TileSlab> all = new ArrayList<>();
   private @Nullable Loading loading;
 
-  /** After damage, or a load that found no room, until the next checkpoint. */
-  private boolean loadFailed;
+  /** It halves when a load's blocks find no holes, and is none after damage, until {@link #age}. */
+  private long mostLoadBytes = Long.MAX_VALUE;
 
   /** The closer gets each slab that it lets go of. */
   TileSlabs(HotMemory memory, Consumer<TileSlab> closer) {
@@ -86,17 +86,12 @@ final class TileSlabs {
     return null;
   }
 
-  /** When the oldest bins begin that are both in memory and in a file, if there are any. */
-  long droppableFromMillis() {
-    return firstDroppable() instanceof StoredSlab slab ? slab.memoryFromMillis() : Box.FOREVER;
+  /** Where the oldest group of bins ends that is both in memory and in a file, if there is one. */
+  long droppableUntilMillis() {
+    return firstDroppable() instanceof StoredSlab slab ? slab.droppableUntilMillis() : Box.FOREVER;
   }
 
-  /** Whether the first group of those ends by a time. */
-  boolean isDroppableBy(long millis) {
-    return firstDroppable() instanceof StoredSlab slab && slab.droppableUntilMillis() <= millis;
-  }
-
-  /** Frees a group of those bins, and says whether there was one. */
+  /** Frees that group, and says whether there was one. */
   boolean dropOldest() {
     boolean dropped = firstDroppable() instanceof StoredSlab slab && slab.dropOldest();
     memory.counters.drops().accept(dropped ? 1 : 0);
@@ -125,13 +120,19 @@ final class TileSlabs {
     all.clear();
   }
 
+  /** Plans to load the latest slab's bins that are missing from a time on, if any are. */
+  @Nullable SlabLoad nextLoad(long fromMillis) {
+    return lastIncomplete() instanceof TileSlab slab && slab.stored.memoryFromMillis() > fromMillis
+        ? slab.stored.beginLoad(fromMillis)
+        : null;
+  }
+
   /**
    * If bins from the wanted time on are missing, begins to load the latest, but none before the
    * reach.
    */
   void beginLoad(long wantedMillis, long reachMillis, HotIndex index) {
     if (loading != null
-        || loadFailed
         || !(lastIncomplete() instanceof TileSlab slab)
         || slab.stored.memoryFromMillis() <= wantedMillis) {
       return;
@@ -140,9 +141,12 @@ final class TileSlabs {
     if (roomBytes == 0) {
       return;
     }
+    roomBytes = Math.min(roomBytes, mostLoadBytes);
     // Each load copies what the slab has in memory, so it takes as much as fits.
     long untilMillis = slab.stored.memoryFromMillis();
-    long most = untilMillis - Math.max(reachMillis, slab.stored.fromMillis());
+    boolean ample = nextLoad(reachMillis) instanceof SlabLoad whole && whole.bytes() <= roomBytes;
+    long most =
+        untilMillis - Math.max(ample ? reachMillis : wantedMillis, slab.stored.fromMillis());
     for (long millis = most; millis > most / 8; millis /= 2) {
       if (slab.stored.beginLoad(untilMillis - millis) instanceof SlabLoad load
           && load.bytes() <= roomBytes) {
@@ -155,8 +159,7 @@ final class TileSlabs {
         return;
       }
     }
-    loadFailed = true;
-    memory.endLoad();
+    memory.passLoad();
   }
 
   private static Optional<DamagedFileException> run(SlabLoad load) {
@@ -176,8 +179,11 @@ final class TileSlabs {
       return false;
     }
     loading = null;
-    loadFailed = !done.slab.stored.finishLoad(done.load);
-    memory.counters.loads().accept(loadFailed ? 0 : 1);
+    if (done.slab.stored.finishLoad(done.load)) {
+      memory.counters.loads().accept(1);
+    } else {
+      mostLoadBytes = done.ended.join().isPresent() ? -1 : done.load.bytes() / 2 - 1;
+    }
     done.ended.join().ifPresent(onDamage);
     return true;
   }
@@ -185,6 +191,6 @@ final class TileSlabs {
   /** Call it now and then. */
   void age() {
     all.forEach(slab -> slab.stored.forgetTotals());
-    loadFailed = false;
+    mostLoadBytes = Long.MAX_VALUE;
   }
 }

@@ -50,14 +50,6 @@ public record Tile(
     return replicas.contains(node) || incoming.contains(node);
   }
 
-  /**
-   * The replica to ask for times that the hot indexes have dropped. They leave a small page cache,
-   * which then holds only a third of the tiles.
-   */
-  public NodeId keeper() {
-    return replicas.stream().sorted().toList().get(id() % replicas.size());
-  }
-
   /** Every node that follows this tile's cuts. */
   public List<NodeId> holders() {
     return incoming.isEmpty()

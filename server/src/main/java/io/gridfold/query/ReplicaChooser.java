@@ -33,8 +33,8 @@ final class ReplicaChooser {
   /** The same for a piece, which another replica would first have to search. */
   private static final long PIECE_NANOS = 200 * Tuning.MILLIS;
 
-  /** And for a tile's keeper, since another replica may have to read its disk. */
-  private static final long KEEPER_NANOS = 80 * Tuning.MILLIS;
+  /** And for a replica that has the share's times in memory, since another would read its files. */
+  private static final long WARM_NANOS = 80 * Tuning.MILLIS;
 
   private record Held(NodeId node, int tile) {}
 
@@ -52,6 +52,7 @@ final class ReplicaChooser {
     SILENT
   }
 
+  final WarmReplicas warmth;
   private final Context context;
   private final Tiles tiles;
   private final Aggregator aggregator;
@@ -69,6 +70,7 @@ final class ReplicaChooser {
     this.context = context;
     this.tiles = tiles;
     this.aggregator = aggregator;
+    warmth = new WarmReplicas(context, tiles);
     forgetter = new Pacer(context.loop(), () -> AVOID_NANOS, avoided::clear);
   }
 
@@ -109,17 +111,10 @@ final class ReplicaChooser {
       boolean piece,
       boolean wide) {
     List<Candidate> candidates = candidates(share, passedOver, large);
-    long bestNanos = Long.MAX_VALUE;
-    for (Candidate candidate : candidates) {
-      bestNanos = Math.min(bestNanos, candidate.nanos);
+    if (!piece) {
+      preferWarm(candidates, share);
     }
-    if (!piece && keeperOf(share) instanceof NodeId keeper) {
-      for (Candidate candidate : candidates) {
-        if (candidate.node.equals(keeper) && candidate.nanos <= 2 * bestNanos + KEEPER_NANOS) {
-          return keeper;
-        }
-      }
-    }
+    long bestNanos = bestNanos(candidates);
     var good = new ArrayList<NodeId>(candidates.size());
     for (Candidate candidate : candidates) {
       if (candidate.nanos <= 2 * bestNanos + (piece ? PIECE_NANOS : NOISE_NANOS)) {
@@ -146,12 +141,20 @@ final class ReplicaChooser {
         .orElse(null);
   }
 
-  /** Null unless the share needs times that this node's own hot index has dropped. */
-  private @Nullable NodeId keeperOf(Share share) {
-    return tiles.isPastItsIndex(share.tile(), share.clip())
-            && context.map().tile(share.tile()) instanceof Tile tile
-        ? tile.keeper()
-        : null;
+  private void preferWarm(List<Candidate> candidates, Share share) {
+    List<NodeId> warm = warmth.among(candidates.stream().map(Candidate::node).toList(), share);
+    long mostNanos = 2 * bestNanos(candidates) + WARM_NANOS;
+    if (candidates.stream().anyMatch(each -> warm.contains(each.node) && each.nanos <= mostNanos)) {
+      candidates.removeIf(each -> !warm.contains(each.node));
+    }
+  }
+
+  private static long bestNanos(List<Candidate> candidates) {
+    long best = Long.MAX_VALUE;
+    for (Candidate candidate : candidates) {
+      best = Math.min(best, candidate.nanos);
+    }
+    return best;
   }
 
   private int ownNumber() {

@@ -156,6 +156,7 @@ final class Scatter {
           if (pending.tries == 1 && result.equals(results.results().getFirst()) && isSmall()) {
             peers.onReplyTook(from, context.nowNanos() - pending.askedAtNanos);
           }
+          chooser.warmth.onReport(from, results.coldRanks());
           pending.done = true;
           unanswered--;
           request.question.onShare(pending.share, from, result.totals());

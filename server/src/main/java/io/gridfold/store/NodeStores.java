@@ -224,6 +224,12 @@ final class NodeStores implements Stores {
   @Override
   public void tick() {
     mappings.tick(background);
+    hotMemory.tick();
+  }
+
+  @Override
+  public int coldRanks() {
+    return hotMemory.coldRanks();
   }
 
   @Override

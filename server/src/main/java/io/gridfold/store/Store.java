@@ -3,6 +3,7 @@ package io.gridfold.store;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.hot.HotIndex;
 import io.gridfold.hot.HotVersion;
+import io.gridfold.hot.ReplicaRank;
 import io.gridfold.hot.SlabFile;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
@@ -23,6 +24,7 @@ final class Store implements TileStore {
   private final NodeStores node;
   private final Contents contents;
   private final DiskWork files;
+  private final HotIndex index;
   private final Folding folds;
   private final Job folding;
 
@@ -34,7 +36,7 @@ final class Store implements TileStore {
       Consumer<DamagedFileException> onDamage) {
     this.node = node;
     folding = new Job(node.folding, this::fold);
-    var index =
+    index =
         new HotIndex(node.settings.hotShape(), node.hotMemory, folding, node.mappings::closeLater);
     contents =
         new Contents(
@@ -139,6 +141,11 @@ final class Store implements TileStore {
   @Override
   public @Nullable Checkpoint durable() {
     return files.durable();
+  }
+
+  @Override
+  public void setRank(ReplicaRank rank) {
+    index.setRank(rank);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Env;
+import io.gridfold.hot.ReplicaRank;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,12 @@ public interface Stores {
 
   /** Call it ten times a second. It gives back the room of deleted files that nothing holds. */
   void tick();
+
+  /**
+   * The {@link ReplicaRank#bit}s of the stores whose files must answer recent queries. Any thread
+   * may ask.
+   */
+  int coldRanks();
 
   /**
    * Whether old hours may be regrouped, into segments that 0.3.1 cannot read. At first they may.

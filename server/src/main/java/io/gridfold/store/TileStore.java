@@ -1,5 +1,6 @@
 package io.gridfold.store;
 
+import io.gridfold.hot.ReplicaRank;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
@@ -79,6 +80,9 @@ public interface TileStore {
 
   /** Says that no later call asks for readings outside this box, so their room may be reclaimed. */
   void retain(Box box);
+
+  /** Says how readily it should give up memory to the node's other stores. At first it keeps it. */
+  void setRank(ReplicaRank rank);
 
   /**
    * Takes a scrub up to this many bytes further, in the background. The future ends with the step.

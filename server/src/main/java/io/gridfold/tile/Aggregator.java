@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -36,6 +37,7 @@ public final class Aggregator {
   private static final long LONG_TURN_NANOS = 50 * Tuning.MILLIS;
 
   private final Context context;
+  private final IntSupplier coldRanks;
   private final QueryLoops loops;
   private final LoadShedder small;
   private final LoadShedder large;
@@ -47,7 +49,8 @@ public final class Aggregator {
   /** The unfinished jobs, by read. Ids are random enough that nodes do not share them. */
   private final Map<Long, List<Job>> jobs = new ConcurrentHashMap<>();
 
-  Aggregator(Context context) {
+  Aggregator(Context context, IntSupplier coldRanks) {
+    this.coldRanks = coldRanks;
     this.context = context;
     loops = context.env().queryLoops();
     int cores = loops.count();
@@ -267,7 +270,8 @@ public final class Aggregator {
 
     private void reply(List<Result> results) {
       if (!results.isEmpty()) {
-        context.send(from, new Results(read.read(), results, load.waitNanos()));
+        context.send(
+            from, new Results(read.read(), results, load.waitNanos(), coldRanks.getAsInt()));
       }
     }
 

@@ -51,7 +51,7 @@ public final class ReadServer {
     this.context = context;
     this.tiles = tiles;
     scans = new Scans(context, tiles);
-    aggregator = new Aggregator(context);
+    aggregator = new Aggregator(context, tiles::coldRanks);
     releaser = new Pacer(context.loop(), () -> waiting.size() * 2_000L, this::release);
     sweeper = new Pacer(context.loop(), () -> Peers.PROBE_AFTER_NANOS / 2, this::sweep);
     tiles.onProgress(() -> {
@@ -141,7 +141,8 @@ public final class ReadServer {
             new Results(
                 one.read.read(),
                 one.read.shares().stream().map(share -> Result.of(share, Outcome.BEHIND)).toList(),
-                behindNanos(one.read)));
+                behindNanos(one.read),
+                tiles.coldRanks()));
       }
     }
   }
@@ -193,7 +194,7 @@ public final class ReadServer {
       aggregator.start(from, read, pinned, arrivedAtNanos + read.leftNanos());
     }
     if (!results.isEmpty()) {
-      context.send(from, new Results(read.read(), results));
+      context.send(from, new Results(read.read(), results, 0, tiles.coldRanks()));
     }
     return true;
   }

@@ -128,7 +128,7 @@ final class Scans {
           .loop()
           .offload(
               context.env().heavy(),
-              () -> new Results(read, results),
+              () -> new Results(read, results, 0, tiles.coldRanks()),
               opened -> context.send(from, opened));
     }
   }

@@ -89,14 +89,12 @@ public sealed interface TileMessage extends Message {
    * Answers some of a read's shares.
    *
    * @param waitNanos how long another such read would wait for a core there
+   * @param coldRanks that node's {@link io.gridfold.store.Stores#coldRanks}
    */
-  record Results(long read, List<Result> results, long waitNanos) implements TileMessage {
+  record Results(long read, List<Result> results, long waitNanos, int coldRanks)
+      implements TileMessage {
     /** A replica that is behind gives that as its wait, up to this. */
     public static final long FAR_BEHIND_NANOS = Tuning.SECONDS;
-
-    Results(long read, List<Result> results) {
-      this(read, results, 0);
-    }
 
     @Override
     public int bulkBytes() {

@@ -67,6 +67,7 @@ public final class Tiles {
   private final FeedPace pace;
   private long seenCut;
   private long seenMapCut;
+  private long rankedAt;
 
   public Tiles(
       Context context,
@@ -181,6 +182,11 @@ public final class Tiles {
   /** Whether this node holds the tile and would answer for a fresh cut at once. */
   public boolean isCurrent(int tile) {
     return follower(tile) instanceof Follower follower && follower.isCurrent();
+  }
+
+  /** See {@link Stores#coldRanks}. */
+  public int coldRanks() {
+    return stores.coldRanks();
   }
 
   /** Whether this node holds the tile, and its hot index has dropped some of a box's times. */
@@ -324,6 +330,7 @@ public final class Tiles {
       return;
     }
     store.retain(replica.kept);
+    rank(replica);
     if (context.cuts().lastTouch(replica.id()) > baseCut) {
       for (CutLog.Cut cut : context.cuts().after(baseCut)) {
         cut.chunks().stream()
@@ -447,7 +454,8 @@ public final class Tiles {
 
   private void update(Replica replica, Tile tile) {
     Box before = replica.kept;
-    if (tile.placedAt() != replica.tile.placedAt()) {
+    boolean moved = tile.placedAt() != replica.tile.placedAt();
+    if (moved) {
       // The next move must not rest on what was verified for one that is over.
       replica.verified &= tile.holders().size() > COPIES;
       wake(replica);
@@ -464,6 +472,9 @@ public final class Tiles {
       return;
     }
     long stalledAt = follower.stalledAt();
+    if (moved) {
+      rank(replica);
+    }
     long trimmedTouch = context.cuts().trimmedTouch(tile.id());
     if (follower.lastTouch() < trimmedTouch || follower.firstNeededCut() <= trimmedTouch) {
       LOG.info(
@@ -487,6 +498,12 @@ public final class Tiles {
     drop(replica);
   }
 
+  private void rank(Replica replica) {
+    if (replica.follower instanceof Follower follower) {
+      follower.store.setRank(Ranking.of(replica.tile, context.self(), context.map()));
+    }
+  }
+
   private void onApplied() {
     puller.wake();
     progressListeners.forEach(Runnable::run);
@@ -501,6 +518,10 @@ public final class Tiles {
   private void tick() {
     configureStores();
     context.map().gaps().holds().forEach(hold -> reconcile(hold.tile()));
+    if (rankedAt != context.map().nodesChangedAt()) {
+      rankedAt = context.map().nodesChangedAt();
+      all().forEach(this::rank);
+    }
     checkpointer.tick();
     if (!acquirer.isOpening()) {
       scrubber.tick();

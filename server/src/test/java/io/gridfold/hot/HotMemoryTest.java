@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.Hold;
-import io.gridfold.reading.Box;
 import io.gridfold.store.Counters;
 import org.junit.jupiter.api.Test;
 
@@ -18,28 +17,35 @@ class HotMemoryTest {
   @Test
   void aNewTileBeginsItsIndexAtTheCostOfTheOldestSlabs() {
     HotIndex closed = index();
-    memory.report(closed, new HotMemory.Use(1, HEAP_BYTES - 1, 0, 0, 1, 0, 0));
+    memory.report(
+        closed,
+        new HotMemory.Use(
+            1, HEAP_BYTES - 1, 0, 0, binsUntil(1), new HotMemory.Missing(ReplicaRank.KEEPER, 1)));
     assertEquals(0, memory.beginLoad(closed));
     assertTrue(memory.mayBegin());
 
     HotIndex live = index();
-    memory.report(live, new HotMemory.Use(1, 100, 100, 0, 2, 0, 0));
+    memory.report(live, new HotMemory.Use(1, 100, 100, 0, binsUntil(2), null));
     assertTrue(memory.mustShrink(closed));
     assertFalse(memory.mustShrink(live));
   }
 
   @Test
   void noneBeginsWhileTheHeadsHaveNoRoom() {
-    memory.report(index(), new HotMemory.Use(1, 800, 800, 0, 1, 0, 0));
+    memory.report(index(), new HotMemory.Use(1, 800, 800, 0, binsUntil(1), null));
     assertFalse(memory.mayBegin());
   }
 
   @Test
   void binsThatAreInNoFileAskForACheckpointAndAreNotDropped() {
     HotIndex index = index();
-    memory.report(index, new HotMemory.Use(1 << 20, 1, 1, 100, Box.FOREVER, 0, 0));
+    memory.report(index, new HotMemory.Use(1 << 20, 1, 1, 100, null, null));
     assertFalse(memory.mustShrink(index));
     assertTrue(memory.needsCheckpoint());
+  }
+
+  private static HotMemory.Droppable binsUntil(long millis) {
+    return new HotMemory.Droppable(new Worth(true, ReplicaRank.KEEPER), millis);
   }
 
   private HotIndex index() {

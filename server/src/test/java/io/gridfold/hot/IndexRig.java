@@ -1,12 +1,16 @@
 package io.gridfold.hot;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.gridfold.env.Hold;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.StoredRows;
+import io.gridfold.reading.Totals;
 import io.gridfold.store.Counters;
+import io.gridfold.walk.Walk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -20,17 +24,30 @@ final class IndexRig {
   record Row(int lon, int lat, long time, long value) {}
 
   final Counters counters = new Counters();
-  final HotMemory memory = new HotMemory(Runnable::run, 32 << 20, 1 << 30, counters);
+  final HotMemory memory;
   final HotIndex index;
   final List<Row> held = new ArrayList<>();
   private final SideRows left = new SideRows(100);
 
-  IndexRig(long spanMillis, int rows, Random random) {
+  /** An empty one, which may share another's memory. */
+  IndexRig(long spanMillis, HotMemory shared) {
+    memory = shared != null ? shared : new HotMemory(Runnable::run, 32 << 20, 1 << 30, counters);
     index = new HotIndex(HotShape.of(1_024, spanMillis), memory, () -> {}, Hold::close);
     index.begin(new long[FeedOrder.SAMPLES], Box.ALL);
+  }
+
+  IndexRig(long spanMillis, int rows, Random random) {
+    this(spanMillis, null);
     while (held.size() < rows) {
       add(random);
     }
+  }
+
+  /** Checks the count of all rows from some time on. */
+  void ask(Box window) {
+    var totals = new Totals(1);
+    index.version().offer(Walk.of(window, Buckets.of(Box.ALL), totals));
+    assertEquals(held.size() - window.fromMillis(), totals.count(0));
   }
 
   /** Adds 500 rows, and now and then saves the new bins. */

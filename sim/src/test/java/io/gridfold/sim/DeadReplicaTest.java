@@ -78,6 +78,7 @@ class DeadReplicaTest {
                     results.results().stream()
                         .map(result -> new Result(result.share(), refusal, new long[0]))
                         .toList(),
+                    0,
                     0)
                 : message);
   }

@@ -3,11 +3,15 @@ package io.gridfold.sim;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.sim.check.Dataset;
+import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;
 import io.gridfold.tile.TileMessage.Read;
 import java.util.HashSet;
@@ -17,10 +21,11 @@ import org.junit.jupiter.api.Test;
 
 /** Times that the hot indexes have dropped are read from one replica's files. */
 class KeeperTest {
-  private final Scene scene = new Scene(1, Scene.oneTile(), 3);
+  private Scene scene;
 
   @Test
   void onlyDroppedTimesGoToTheKeeperAndAnotherReplicaStandsInForIt() {
+    scene = new Scene(1, Scene.oneTile(), 3);
     List<Member> nodes = scene.nodes();
     scene.feed(nodes.getFirst(), 8 * SECONDS);
     long nowMillis = scene.world.nowMillis();
@@ -36,8 +41,61 @@ class KeeperTest {
     scene.finish();
   }
 
-  /** The nodes that get a read as a message, when each gateway is asked for a window. */
+  @Test
+  void shortMemorySendsReadsToTheOnlyWarmReplicaWhoseLossCostsNoAnswer() {
+    Settings ample =
+        Scene.oneTile()
+            .with("recentMillis", 3_600_000L)
+            .with("hotBytes", 16L << 20)
+            .with("cacheBytes", 64L << 20);
+    for (Dataset dataset : feedThreeTiles(ample)) {
+      assertEquals(Set.of(), asked(dataset, scene.nodes(), 0));
+    }
+
+    long needed = scene.world.meters().peak("gridfold_hot_bytes");
+    List<Dataset> datasets = feedThreeTiles(ample.with("hotBytes", needed / 2));
+    var keepers = new HashSet<Host>();
+    for (Dataset dataset : datasets) {
+      Set<Host> hosts = asked(dataset, scene.nodes(), 0);
+      assertEquals(1, hosts.size());
+      keepers.addAll(hosts);
+    }
+    assertEquals(3, keepers.size());
+
+    long loads = scene.world.meters().count("gridfold_slab_loads_total");
+    Member lost = scene.nodes().getFirst();
+    scene.world.network().isolate(Set.of(lost.host()));
+    for (int round = 0; round < 5; round++) {
+      datasets.forEach(dataset -> asked(dataset, scene.nodes().subList(1, 3), 0));
+    }
+    assertTrue(scene.world.meters().count("gridfold_slab_loads_total") > loads);
+    scene.world.network().heal();
+    scene.finish();
+  }
+
+  private List<Dataset> feedThreeTiles(Settings settings) {
+    scene = new Scene(1, settings, 3);
+    var datasets =
+        List.of(scene.dataset, scene.rig.history().dataset("e"), scene.rig.history().dataset("f"));
+    for (int i = 0; i < 160; i++, scene.world.runFor(50 * MILLIS)) {
+      for (Dataset dataset : datasets) {
+        scene
+            .rig
+            .client()
+            .write(
+                scene.nodes().getFirst(), dataset.newBatch(scene.newReadings(10)), Outcome.IGNORE);
+      }
+    }
+    datasets.forEach(dataset -> asked(dataset, scene.nodes(), 0));
+    return datasets;
+  }
+
   private Set<Host> asked(List<Member> gateways, long fromMillis) {
+    return asked(scene.dataset, gateways, fromMillis);
+  }
+
+  /** The nodes that get a read as a message, when each gateway is asked for a window. */
+  private Set<Host> asked(Dataset dataset, List<Member> gateways, long fromMillis) {
     var hosts = new HashSet<Host>();
     scene.swallow((to, message) -> {
       if (message instanceof Read) {
@@ -54,7 +112,7 @@ class KeeperTest {
               scene
                   .rig
                   .client()
-                  .aggregate(gateway, scene.dataset, window, Scrutiny.SCAN, _ -> {}, outcome));
+                  .aggregate(gateway, dataset, window, Scrutiny.SCAN, _ -> {}, outcome));
     }
     return hosts;
   }

@@ -45,7 +45,7 @@ class RestartedReadsTest {
           results.add(
               new TileMessage.Result(
                   results.removeLast().share(), TileMessage.Outcome.OUTDATED, new long[0]));
-          return new TileMessage.Results(reply.read(), results, 0);
+          return new TileMessage.Results(reply.read(), results, 0, 0);
         });
 
     read.accept(scene, node);
