@@ -71,8 +71,18 @@ final class Columns {
     makeRoom(size + until - from);
     boolean tagged = others.hasTags();
     expectTags(tagged);
-    int count = size;
-    for (int row = from; row < until; row++) {
+    // Rows come nearly in order of time, so most are passed over or copied as one run.
+    int first = from;
+    while (first < until && others.times[first] < fromMillis) {
+      first++;
+    }
+    int row = first;
+    while (row < until && others.times[row] < untilMillis && others.times[row] >= fromMillis) {
+      row++;
+    }
+    others.copy(first, this, size, row - first);
+    int count = size + row - first;
+    for (; row < until; row++) {
       long time = others.times[row];
       lons[count] = others.lons[row];
       lats[count] = others.lats[row];

@@ -28,7 +28,7 @@ final class HeadWalk extends ArrayChunk {
 
   private void offerParts(Head.View head, Walk walk, SearchScratch scratch) {
     long places = walk.places();
-    int count = head.find(walk.place(), scratch);
+    int count = head.find(walk.place(), _ -> false, scratch);
     for (int i = 0; i < count; i++) {
       at = Head.WORDS * (scratch.found[i] >> 2);
       int start = (int) parts[at + Head.START];

@@ -147,7 +147,7 @@ public final class HotIndex {
     int next = from;
     if (front instanceof Front open) {
       BuildScratch scratch = BuildScratch.get();
-      int stride = Math.max(shape.binRows() / 8, Math.min(shape.binRows(), 1_024));
+      int stride = Math.max(shape.mostBinRows() / 8, Math.min(shape.binRows(), 1_024));
       long mostBins = open.closedBins() + shape.mostBinsFor(until - from);
       offeredRows += until - from;
       // Bins close on the way, so that a bulk load's rows do not pile up in the head.
