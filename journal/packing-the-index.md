@@ -71,7 +71,7 @@ With AVX2 it gave 1.03 for boxes and polygons, 0.87 for `min_value`, 1.22 for gr
 - **Marks by words.** Comparing 64 rows for each store took 1.24 ns for 16 rows in place of 1.62.
 - The point at which a chunk's rows go one by one hardly matters†: at 32, 16 and 8 squares, pieces took 20.7, 19.9 and 21.7 ms.
 
-**Missed:** heat maps are still 2 to 7% slower than in 0.4.1, and new boxes 11 to 17%, since an edge crosses 1.6 times the rows. Leaves of 2,000 rows would cost 0.35 bytes, which the disk's target has no room for.
+**Missed:** heat maps are still 2 to 7% slower than in 0.4.1, and new boxes 11 to 17%, since an edge crosses 1.6 times the rows. Leaves of 2,000 rows would cost about 0.4 bytes, which the disk's target has no room for.
 
 **Side runs changed the picture.** With the late 1% of rows in runs and tails of their own, those took 29% of a search's CPU at 1 x and 38% at 4 x. The whole store's boxes then cost 1.3 times 0.4.1's,
 and polygons, corridors and heat maps about 1.2.
