@@ -106,7 +106,7 @@ public final class DaysBench {
 
   /** Takes these files alone out of the page cache, which keeps what is mapped. */
   static void evict(Path root, List<TileStore> tiles) throws Exception {
-    tiles.forEach(tile -> tile.durable().files().forEach(file -> file.run().unmap()));
+    tiles.forEach(tile -> tile.durable().files().forEach(file -> file.body().unmap()));
     System.gc();
     Thread.sleep(200);
     String each = "find $0 -name '*.segment' | xargs -P 4 -I {} dd if={} iflag=nocache count=0 status=none";

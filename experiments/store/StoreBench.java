@@ -120,6 +120,9 @@ public final class StoreBench {
       thread.join();
     }
     report(settings, tiles, counters);
+    System.out.printf("side rows %.2f%%, the indexes' heap %d MiB of %d%n",
+        100.0 * counters.get("gridfold_side_rows_total") / tiles.stream().mapToLong(tile -> tile.store.size().rows()).sum(),
+        stores.hotMemory.heapBytes() >> 20, settings.hotHeapBytes() >> 20);
     System.gc();
     System.out.printf("heap %d MiB, the feed's cars included%n", ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
     long start = System.nanoTime();

@@ -14,8 +14,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lone node stops on damage, and what `recover` saves and counts adds up to what was written. */
 class DamagedFolderIT {
@@ -42,10 +43,18 @@ class DamagedFolderIT {
     assertTrue(start.err().contains("gridfold recover"), start.err());
   }
 
-  @Test
-  void aLoneNodeStopsAndRecoverAccountsForEveryReading() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {".segment", ".slab"})
+  void aLoneNodeStopsAndRecoverAccountsForEveryReading(String kind) throws Exception {
     TestCluster.Node node;
-    try (var cluster = TestCluster.start(dir.resolve("old"), 1, "--set=checkpoint=1s")) {
+    boolean slab = kind.equals(".slab");
+    try (var cluster =
+        TestCluster.start(
+            dir.resolve("old"),
+            1,
+            "--set=checkpoint=1s",
+            "--set=hot-bytes=" + (slab ? 1 << 24 : 1),
+            "--set=bin-rows=256")) {
       node = cluster.node(0);
       cluster.write(0, "speed", new Readings().next(ROWS));
       Gridfold.await(
@@ -53,10 +62,14 @@ class DamagedFolderIT {
           () ->
               Path.of(node.dir(), "intake").toFile().list((_, name) -> name.endsWith(".log")).length
                   == 0);
+      Gridfold.await(
+          "the head to go",
+          () -> files(node, ".head").isEmpty() && files(node, ".slab").size() <= 1);
       cluster.kill(0);
     }
-    Path segment = segments(node).getFirst();
-    spoil(segment, 100);
+    Path segment = files(node, kind).getFirst();
+    long spoiled = slab ? Files.size(segment) / 2 : 100;
+    spoil(segment, spoiled);
     assertStops(node, Path.of(node.dir()).relativize(segment) + " is damaged");
     Path log = Path.of(node.dir(), "ledger", "log");
     dropUncountedRecords(log);
@@ -66,7 +79,8 @@ class DamagedFolderIT {
     Path backup = dir.resolve("saved.backup");
     var recovery = Gridfold.run("recover", node.dir(), "--output", backup, "--yes");
     assertEquals(1, recovery.status(), recovery.err());
-    long leftOut = number("Left out: (\\d+) readings", recovery.out());
+    // A slab has its values twice, so not every page is needed.
+long leftOut = slab && !recovery.out().contains("damaged pages") ? 0 : number("Left out: (\\d+) readings", recovery.out());
     assertTrue(leftOut <= 1_024, recovery.out());
     assertEquals(leftOut, number("left out (\\d+) counted readings", recovery.err()));
     try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
@@ -74,7 +88,7 @@ class DamagedFolderIT {
       assertEquals(ROWS - leftOut, cluster.totals(0, "speed").get("count").asLong());
     }
 
-    spoil(segment, 100);
+    spoil(segment, spoiled);
     // The node tried to write the segment again, and those repeats would be counted too.
     segment.resolveSibling("incoming").resolve(segment.getFileName()).toFile().delete();
     Files.delete(Path.of(node.dir(), "identity"));
@@ -114,12 +128,9 @@ class DamagedFolderIT {
     Files.write(log, Arrays.copyOf(records.array(), counted));
   }
 
-  private static List<Path> segments(TestCluster.Node node) throws IOException {
+  private static List<Path> files(TestCluster.Node node, String kind) throws IOException {
     try (var paths =
-        Files.find(
-            Path.of(node.dir(), "tiles"),
-            2,
-            (file, _) -> file.toString().matches(".*\\.(segment|slab|head)"))) {
+        Files.find(Path.of(node.dir(), "tiles"), 2, (file, _) -> file.toString().endsWith(kind))) {
       return paths.toList();
     }
   }
