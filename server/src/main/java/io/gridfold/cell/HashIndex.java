@@ -5,14 +5,14 @@ package io.gridfold.cell;
  * and compares the things themselves. One thread uses it at a time.
  */
 final class HashIndex {
-  /** Pairs of a hash and a number plus one, at most half of them used. */
+  /** Pairs of a hash and a number plus one, at most three quarters of them used. */
   private long[] slots = new long[8];
 
   /** Makes room for this many numbers in all. */
   void expect(int numbers) {
-    if (2 * numbers > slots.length) {
+    if (4L * numbers > 3L * slots.length) {
       long[] old = slots;
-      slots = new long[Integer.highestOneBit(4 * numbers - 1)];
+      slots = new long[Integer.highestOneBit(numbers + numbers / 3) * 2];
       for (long entry : old) {
         if (entry != 0) {
           int slot = first(Pairs.high(entry));

@@ -208,10 +208,14 @@ public final class Sensors {
 
   private void makeRoom(int moreSensors, int moreBytes) {
     if (size + moreSensors >= offsets.length) {
-      offsets = Arrays.copyOf(offsets, Math.max(size + moreSensors + 1, 2 * offsets.length));
+      offsets =
+          Arrays.copyOf(
+              offsets, Math.max(size + moreSensors + 1, offsets.length + offsets.length / 4));
     }
     if (offsets[size] + moreBytes >= bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(offsets[size] + moreBytes + 1, 2 * bytes.length));
+      bytes =
+          Arrays.copyOf(
+              bytes, Math.max(offsets[size] + moreBytes + 1, bytes.length + bytes.length / 4));
     }
     if (looking) {
       index.expect(size + moreSensors);

@@ -2,8 +2,8 @@ package io.gridfold.env;
 
 /**
  * Divides a node's {@code --memory}. The JVM's own needs, direct memory, the hot index and the heap
- * add up to the whole. The heap is the sum of the reserve, the requests, the peers' messages and
- * the {@link HeapShare}s. The launcher runs {@link #main} to size the JVM.
+ * add up to the whole. The heap is the sum of the reserve, the requests, the peers' messages, the
+ * fronts and the {@link HeapShare}s. The launcher runs {@link #main} to size the JVM.
  */
 public record MemoryAccount(long totalMib) {
   private static final long JVM_MIB = 170;
@@ -47,6 +47,14 @@ public record MemoryAccount(long totalMib) {
     return (totalMib - baseMib() + workingMib() - heapMib()) << 20;
   }
 
+  /**
+   * The heap that a large hot index has besides its share. A feed that fills it has millions of
+   * sensors, and of rows in heads.
+   */
+  public static long frontBytes(long hotBytes) {
+    return Math.max(0, hotBytes - (512 << 20)) / 18;
+  }
+
   /** For the bodies and replies in flight. It sets the largest request, which the API states. */
   public long requestBytes() {
     return Math.ceilDiv(workingMib(), 2) << 19;
@@ -64,6 +72,7 @@ public record MemoryAccount(long totalMib) {
 
   /** The {@link Tuning#memoryBytes} whose shares fill the rest of the heap. */
   public long memoryBytes() {
-    return HeapShare.fitting((heapMib() << 20) - reserveBytes() - requestBytes() - peerBytes());
+    return HeapShare.fitting(
+        (heapMib() << 20) - reserveBytes() - requestBytes() - peerBytes() - frontBytes(hotBytes()));
   }
 }

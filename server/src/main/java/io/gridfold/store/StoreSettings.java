@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import io.gridfold.cell.RunShape;
 import io.gridfold.env.HeapShare;
+import io.gridfold.env.MemoryAccount;
 import io.gridfold.hot.HotShape;
 
 /**
@@ -83,7 +84,9 @@ public record StoreSettings(
 
   /** The heap for the indexes' heads, sensors, bounds and saved boxes. */
   long hotHeapBytes() {
-    return Math.max(1 << 20, bytesFor(HeapShare.HOT_INDEXES)) + lentBytes();
+    return Math.max(1 << 20, bytesFor(HeapShare.HOT_INDEXES))
+        + MemoryAccount.frontBytes(hotBytes)
+        + lentBytes();
   }
 
   /** The last part of that, which the tails have while the indexes do not need it. */

@@ -16,6 +16,7 @@ class MemoryAccountTest {
           Arrays.stream(HeapShare.values()).mapToLong(one -> one.of(account.memoryBytes())).sum();
       long left =
           (account.heapMib() << 20)
+              - MemoryAccount.frontBytes(account.hotBytes())
               - (shares + account.requestBytes() + account.peerBytes() + account.reserveBytes());
       assertTrue(left >= 0 && left < 1_024, mib + " MiB leaves " + left);
       assertTrue(account.memoryBytes() > 40 << 20 && account.hotBytes() > 0, mib + " MiB");
