@@ -80,7 +80,10 @@ class DamagedFolderIT {
     var recovery = Gridfold.run("recover", node.dir(), "--output", backup, "--yes");
     assertEquals(1, recovery.status(), recovery.err());
     // A slab has its values twice, so not every page is needed.
-long leftOut = slab && !recovery.out().contains("damaged pages") ? 0 : number("Left out: (\\d+) readings", recovery.out());
+    long leftOut =
+        slab && !recovery.out().contains("damaged pages")
+            ? 0
+            : number("Left out: (\\d+) readings", recovery.out());
     assertTrue(leftOut <= 1_024, recovery.out());
     assertEquals(leftOut, number("left out (\\d+) counted readings", recovery.err()));
     try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
