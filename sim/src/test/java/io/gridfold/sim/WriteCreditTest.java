@@ -13,15 +13,19 @@ import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.merge.MergeMessage;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.RowsCodec;
 import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.fault.SlowSearches;
 import io.gridfold.sim.fault.Swamp;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,12 +95,34 @@ class WriteCreditTest {
     scene.world.runFor(2 * SECONDS);
     Member starved = scene.nodes().getFirst();
     var waiting = new HashSet<Long>();
+    var unchunked = new HashMap<ByteBuffer, IntakeMessage.Append>();
+    var chunkedRows = new HashMap<Long, Integer>();
+    var withdrawnTooLate = new AtomicInteger();
     scene.swallow((to, message) -> {
       switch (message) {
-        case IntakeMessage.Append append when to.equals(starved.host()) ->
-            waiting.add(append.batch());
+        case IntakeMessage.Append append when to.equals(starved.host()) -> {
+          waiting.add(append.batch());
+          unchunked.put(ByteBuffer.wrap(append.requests().parts().getFirst().rows()), append);
+        }
+        case IntakeMessage.StoreChunk store -> {
+          for (var part : store.chunk().parts()) {
+            if (unchunked.get(ByteBuffer.wrap(part.rows())) instanceof IntakeMessage.Append append
+                && append.stream() == store.key().stream()) {
+              chunkedRows.put(
+                  append.batch(),
+                  append.requests().parts().stream()
+                      .mapToInt(one -> RowsCodec.decode(one.rows()).size())
+                      .sum());
+            }
+          }
+        }
         case IntakeMessage.Appended appended -> waiting.remove(appended.batch());
-        case IntakeMessage.Withdraw withdraw -> waiting.remove(withdraw.batch());
+        case IntakeMessage.Withdraw withdraw -> {
+          waiting.remove(withdraw.batch());
+          // A small batch may fit the credit that is left, once a larger one before it is
+          // withdrawn.
+          withdrawnTooLate.addAndGet(chunkedRows.getOrDefault(withdraw.batch(), 0));
+        }
         default -> {}
       }
       return to.equals(starved.host()) && message instanceof IntakeMessage.Progress;
@@ -109,7 +135,9 @@ class WriteCreditTest {
 
     assertEquals(0, feed.refused(), feed::toString);
     assertTrue(feed.millis(1) > 100 && feed.millis(1) < 500, feed::toString);
-    assertEquals(0, scene.world.meters().count("gridfold_store_repeated_rows_total"));
+    assertEquals(
+        3L * withdrawnTooLate.get(),
+        scene.world.meters().count("gridfold_store_repeated_rows_total"));
     finish(feed);
   }
 
