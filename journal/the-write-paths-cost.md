@@ -16,12 +16,13 @@ All were timed on a very busy Xeon, where one build varies by a third. Figures i
 | the same, bytes a row in requests of 1,000 | 143 | 85 | |
 | small batches and chunks stay on the main loop, and the pool gets bundles of 96 KiB, not 16 | 1,230 wake-ups of the pool a second | 270 | its CPU fell from 0.117 cores to 0.071, but the sum fell only from 0.85 to 0.83, within the noise |
 | frames are put together in a reused array | 88 bytes a row | | not measured again |
-| with 400 datasets, a cut's versions are pinned once for all its rounds | 0.084 cores | 0.067 | at two rounds a cut; 1 x has about ten |
+| with 400 datasets, a cut's versions are pinned once for all its rounds | 0.084 cores | 0.067 | one run each, at two rounds a cut, and within the noise. 1 x has about ten |
 
 ## What failed, or was left
 
 - **A fixed number of steps for each row's walk down the tree** gave 70 to 81 ns, from 79 to 92. The guess was that its last branch was the cost, but the walk still took 24 ns.
 - **One batch of 16,000 rows for a bulk request** would save a copy. With long sensors its array takes whole regions of the heap, which no lease counts. It is 91d2bcc0, and was undone.
+- **A short cut to a replica's newest version** did not make pinning cheaper: 0.077 cores, from 0.067.
 - **Adding rows on the main loop.** A store can wait for a lock or a page, so it stays in the pool.
 - **Chunks' sockets on the main loop.** After the beat their thread has 4% of the wake-ups. Its lane also keeps a batch and its withdrawal in order, and large frames away from queries.
 - **Rounds for queries 3 ms apart** saved 0 to 0.65 cores in a prototype, but trebled the queries' p50. A query still costs what it did outside its search.
