@@ -29,7 +29,6 @@ final class Replicas implements Policy {
   private static final double KEEP_READER_CORES = 0.2;
   private static final double MOVE_BELOW_FILL = 0.5;
   private static final int LASTING_RETILES = 3;
-  private static final int PATIENT_RETILES = 12;
   private static final double USUAL_ROWS_PER_SECOND = Tuning.standard(0).tileRowsPerSecond();
 
   private static final int LATE_GIVE_UPS = 5;
@@ -42,9 +41,6 @@ final class Replicas implements Policy {
   private final Absences absences;
   private final LongConsumer movesCounter;
   private final LongConsumer readersCounter;
-
-  /** When each tile first called for a reader. */
-  private final Map<Integer, Long> wantedReaders = new HashMap<>();
 
   /** Since when each tile has had incoming replicas. */
   private final Map<Integer, Long> incomingSinceNanos = new HashMap<>();
@@ -219,22 +215,10 @@ final class Replicas implements Policy {
       }
       readers.add(node);
     }
-    if (!readers.isEmpty() && hasLasted(tile)) {
+    if (!readers.isEmpty()) {
       plan.addIncoming(tile, readers);
       readersCounter.accept(readers.size());
     }
-  }
-
-  /**
-   * Where small nodes share machines, searches seem dear whenever all are short of cores, as they
-   * are for minutes after a cold start. A reader is then one more cold process to feed.
-   */
-  private boolean hasLasted(Tile tile) {
-    long now = context.nowNanos();
-    long timeoutNanos = PATIENT_RETILES * context.tuning().retileNanos();
-    wantedReaders.values().removeIf(since -> now - since > 2 * timeoutNanos);
-    return !(context.hasManySmallNodes() && tile.box().untilMillis() == Box.FOREVER)
-        || now - wantedReaders.computeIfAbsent(tile.id(), _ -> now) > timeoutNanos;
   }
 
   /**
