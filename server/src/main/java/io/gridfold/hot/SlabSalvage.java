@@ -28,9 +28,10 @@ public final class SlabSalvage {
 
   /**
    * Takes a file, with the outline that the manifest has for it if there is one. Throws {@link
-   * DamagedFileException} if it is another file, or if nothing says what it is.
+   * DamagedFileException} if it is another file, or if nothing says what it is. Returns {@link
+   * #slabOf} it.
    */
-  public void add(String name, MemorySegment bytes, long @Nullable [] expected) {
+  public long add(String name, MemorySegment bytes, long @Nullable [] expected) {
     long[] outline = {};
     try {
       outline =
@@ -50,6 +51,12 @@ public final class SlabSalvage {
     file.readFrom(pages(name, bytes, file.outline.salt()));
     files.add(file);
     vouched &= expected != null;
+    return file.slabMillis();
+  }
+
+  /** What the files of one slab have in common. */
+  public static long slabOf(String name, long[] outline) {
+    return SlabOutline.of(name, outline).slabMillis();
   }
 
   private static Pages pages(String name, MemorySegment bytes, int salt) {

@@ -7,8 +7,12 @@ import io.gridfold.env.Disk;
 import io.gridfold.env.Loss;
 import io.gridfold.hot.SlabSalvage;
 import io.gridfold.reading.Rows;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * A tile's folder that no store has open. Only {@link #delete} changes it. It blocks on the disk.
  */
 public final class StoredTile {
+  /** It has no entry if the manifest cannot be read. */
+  private record Found(String name, Manifest.@Nullable Entry entry) {}
+
   private final Disk disk;
   private final Folder folder;
 
@@ -57,18 +64,35 @@ public final class StoredTile {
 
   /** Hands over the rows of every sound block, and tells of all else. */
   public void salvage(Consumer<Rows> saved, Consumer<Loss> losses) {
-    var slabs = new SlabSalvage();
-    salvage(slabs, saved, losses);
-    slabs.read(saved, losses);
+    // A slab's files need each other, and memory need hold only one slab's at a time.
+    var bySlab = new TreeMap<Long, List<Found>>();
+    for (Found file : find(losses)) {
+      String path = folder.pathOf(file.name);
+      try {
+        long lostRows =
+            switch (Objects.requireNonNull(Manifest.Kind.ofFile(file.name))) {
+              case SEGMENT -> salvageRun(path, file.entry, saved);
+              case HEAD -> salvageHead(path, file.entry, saved);
+              case SLAB -> {
+                bySlab.computeIfAbsent(slabOf(file), _ -> new ArrayList<>()).add(file);
+                yield 0;
+              }
+            };
+        if (lostRows > 0) {
+          losses.accept(new Loss(path + " has damaged blocks", lostRows));
+        }
+      } catch (DamagedFileException damage) {
+        losses.accept(lossBy(damage));
+      }
+    }
+    bySlab.values().forEach(files -> salvageSlab(files, saved, losses));
   }
 
-  /** A slab's files need each other, so they are only gathered. */
-  private void salvage(SlabSalvage slabs, Consumer<Rows> saved, Consumer<Loss> losses) {
+  private List<Found> find(Consumer<Loss> losses) {
     String problem = folder.manifestPath() + " is missing";
     try {
       if (folder.readManifest() instanceof Manifest manifest) {
-        manifest.segments().forEach(entry -> salvage(entry.name(), entry, slabs, saved, losses));
-        return;
+        return manifest.segments().stream().map(entry -> new Found(entry.name(), entry)).toList();
       }
     } catch (DamagedFileException damage) {
       problem = String.valueOf(damage.getMessage());
@@ -76,32 +100,48 @@ public final class StoredTile {
     losses.accept(
         Loss.uncounted(
             problem + ". The segments beside it were read, but there may have been more"));
-    folder.fileNames().forEach(name -> salvage(name, null, slabs, saved, losses));
+    return folder.fileNames().stream().map(name -> new Found(name, null)).toList();
   }
 
-  private void salvage(
-      String name,
-      Manifest.@Nullable Entry entry,
-      SlabSalvage slabs,
-      Consumer<Rows> saved,
-      Consumer<Loss> losses) {
-    String path = folder.pathOf(name);
-    try {
-      long lostRows =
-          switch (Objects.requireNonNull(Manifest.Kind.ofFile(name))) {
-            case SEGMENT -> salvageRun(path, entry, saved);
-            case HEAD -> salvageHead(path, entry, saved);
-            case SLAB -> {
-              slabs.add(path, disk.map(path), entry == null ? null : entry.outline());
-              yield 0;
-            }
-          };
-      if (lostRows > 0) {
-        losses.accept(new Loss(path + " has damaged blocks", lostRows));
-      }
-    } catch (DamagedFileException damage) {
-      losses.accept(Loss.uncounted(String.valueOf(damage.getMessage())));
+  private static Loss lossBy(DamagedFileException damage) {
+    return Loss.uncounted(String.valueOf(damage.getMessage()));
+  }
+
+  private long slabOf(Found file) {
+    if (file.entry != null && file.entry.outline() instanceof long[] outline) {
+      return SlabSalvage.slabOf(folder.pathOf(file.name), outline);
     }
+    try (var arena = Arena.ofConfined()) {
+      return read(file, arena, new SlabSalvage());
+    }
+  }
+
+  private void salvageSlab(List<Found> files, Consumer<Rows> saved, Consumer<Loss> losses) {
+    var slab = new SlabSalvage();
+    try (var arena = Arena.ofConfined()) {
+      for (Found file : files) {
+        try {
+          read(file, arena, slab);
+        } catch (DamagedFileException damage) {
+          losses.accept(lossBy(damage));
+        }
+      }
+      slab.read(saved, losses);
+    }
+  }
+
+  /**
+   * A bad sector in a mapping would cost the whole file, and a slab may be too large for the heap.
+   */
+  private long read(Found file, Arena arena, SlabSalvage into) {
+    String path = folder.pathOf(file.name);
+    MemorySegment bytes = arena.allocate(disk.size(path), Long.BYTES);
+    for (long at = 0; at < bytes.byteSize(); at += Disk.HUGE_PAGE_BYTES) {
+      byte[] some =
+          disk.read(path, at, (int) Math.min(Disk.HUGE_PAGE_BYTES, bytes.byteSize() - at));
+      bytes.asSlice(at).copyFrom(MemorySegment.ofArray(some));
+    }
+    return into.add(path, bytes, file.entry == null ? null : file.entry.outline());
   }
 
   /** Returns how many rows are lost. */

@@ -98,6 +98,8 @@ class ClosedTilesTest {
             1,
             Settings.tiny()
                 .with("tileMaxRows", 30L)
+                // The pace is set for segments. A slab of so few rows is several times as large.
+                .with("hotBytes", 0L)
                 .with("copyBytesPerSecond", 10_000L)
                 .with("scrubNanos", NEVER),
             3);
