@@ -8,6 +8,7 @@ import io.gridfold.bench.workload.Query;
 import io.gridfold.bench.workload.QueryMix;
 import io.gridfold.bench.workload.Reading;
 import io.gridfold.bench.workload.Text;
+import io.gridfold.env.Work;
 import io.gridfold.reading.*;
 import io.gridfold.runtime.FileDisk;
 import java.nio.file.Path;
@@ -32,7 +33,16 @@ public final class LateBench {
 
   record Tile(Box box, TileStore store) {}
 
+  static final long[] WORK = new long[Work.values().length];
+  static long searching;
+
   public static void main(String[] args) {
+    Work.counting((work, units) -> WORK[work.ordinal()] += units, () -> feed(args));
+    System.out.printf("%.1f us for each slab searched%n", searching / 1e3 / WORK[Work.STORED_PART_SEARCHED.ordinal()]);
+    Arrays.stream(Work.values()).forEach(work -> System.out.printf("%s %d%n", work, WORK[work.ordinal()]));
+  }
+
+  static void feed(String[] args) {
     StoreSettings base = StoreSettings.standard(384 << 20, 0);
     var settings =
         new StoreSettings(
@@ -96,6 +106,7 @@ public final class LateBench {
             tile.store.current().aggregate(tile.box, buckets, totals);
             took.add(System.nanoTime() - start);
             byKind[(query.saved() ? 2 : 0) + (query.series() ? 1 : 0)] += took.getLast();
+            searching += took.getLast();
             scanned += totals.rowsScanned();
             digest += totals.count(0) + totals.maxE6(totals.buckets() - 1);
           }

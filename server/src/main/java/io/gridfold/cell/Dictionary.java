@@ -97,16 +97,24 @@ record Dictionary(Image image, int size, int directoryOffset) {
     return offset;
   }
 
-  /** Gives each sensor its pair of a hash and a code among others. */
-  long[] addTo(Sensors others) {
-    long[] renamed = new long[size];
-    var reader = new Reader();
+  /** For a pass over many, which reads each page once. */
+  UnpackedRows.Ids inOrder() {
     announce();
-    for (int code = 0; code < size; code += PAGE_SENSORS) {
-      reader.seek(this, code);
-      others.add(reader.page, reader.starts, Math.min(PAGE_SENSORS, size - code), renamed, code);
-    }
-    return renamed;
+    return new UnpackedRows.Ids() {
+      private final Reader reader = new Reader();
+      private int page = -1;
+
+      @Override
+      public int read(int code, byte[] into, int at) {
+        if (page != code / PAGE_SENSORS) {
+          reader.seek(Dictionary.this, code);
+          page = code / PAGE_SENSORS;
+        }
+        reader.index = code % PAGE_SENSORS;
+        System.arraycopy(reader.bytes(), reader.from(), into, at, reader.length());
+        return reader.length();
+      }
+    };
   }
 
   /** Each sensor's hash, by its code. */

@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +42,16 @@ public final class PeriodBuilder {
         (from, until, siblings) -> leaves.writeOld(splitter.rows(), from, until, siblings, codes);
   }
 
-  /** The runs' rows that lie in a box, or null if there are none. It has no filter. */
+  /** The sources' rows that lie in a box, or null if there are none. It has no filter. */
   public static @Nullable Run merge(
-      List<Run> runs, Box kept, Box period, int slices, int leafRows, Workspace space) {
-    space.draft.begin(runs, kept);
+      List<? extends RunSource> sources,
+      Box kept,
+      Box period,
+      int slices,
+      int leafRows,
+      Workspace space) {
+    space.draft.begin(sources, kept);
+    Work.ROW_BUILT.count(space.draft.size());
     return space.draft.size() == 0
         ? null
         : new PeriodBuilder(space, leafRows).build(period, Math.clamp(slices, 1, MOST_SLICES));

@@ -1,13 +1,11 @@
 package io.gridfold.cell;
 
-import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
-import io.gridfold.walk.RowFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
-/** Evenly many of some runs' rows, by which to divide a box that has too many. Immutable. */
+/** Evenly many of some sources' rows, by which to divide a box that has too many. Immutable. */
 public final class PlaceSample {
   private record Point(int lonE7, int latE7, long timeMillis) {}
 
@@ -19,25 +17,31 @@ public final class PlaceSample {
     this.points = points;
   }
 
-  /** About one in so many of the rows in a box. */
-  public static PlaceSample of(List<Run> runs, Box box, int stride) {
-    var points = new ArrayList<Point>();
-    for (Run run : runs) {
-      var leaves = new Leaves(run, box, RowFilter.NONE);
-      int row = 0;
-      for (Leaf leaf = leaves.next(); leaf != null; row -= leaf.rows(), leaf = leaves.next()) {
-        if (row < leaf.rows()) {
-          Turn.giveWay();
-          long[] lons = leaf.decode(Leaf.LON);
-          long[] lats = leaf.decode(Leaf.LAT);
-          long[] times = leaf.decode(Leaf.TIME);
-          for (; row < leaf.rows(); row += stride) {
-            points.add(new Point((int) lons[row], (int) lats[row], times[row]));
-          }
-        }
-      }
+  /** Takes rows at uneven strides, since even ones would all lie at one time of their leaves. */
+  public static final class Builder {
+    private final List<Point> points = new ArrayList<>();
+    private final int stride;
+
+    private Builder(int stride) {
+      this.stride = stride;
     }
-    return new PlaceSample(box, points).within(box);
+
+    public int meanStride() {
+      return stride;
+    }
+
+    /** Takes a row, and says how many rows further on the next is. */
+    public int add(int lonE7, int latE7, long timeMillis) {
+      points.add(new Point(lonE7, latE7, timeMillis));
+      return 1 + Math.floorMod(Hashes.reading(points.size(), 0, 0, 0), 2 * stride - 1);
+    }
+  }
+
+  /** About one in so many of the rows in a box. */
+  public static PlaceSample of(List<? extends RunSource.Stored> sources, Box box, int stride) {
+    var sample = new Builder(stride);
+    sources.forEach(source -> source.sample(box, sample));
+    return new PlaceSample(box, sample.points).within(box);
   }
 
   public Box box() {
@@ -51,7 +55,6 @@ public final class PlaceSample {
   public List<PlaceSample> divide(double share) {
     long[] lons = sorted(Point::lonE7);
     long[] lats = sorted(Point::latE7);
-    long[] times = sorted(Point::timeMillis);
     if (varies(lons) && (!varies(lats) || isWide(lons, lats))) {
       int at = (int) edge(lons, share);
       return List.of(within(lonRange(box.lonFromE7(), at)), within(lonRange(at, box.lonUntilE7())));
@@ -60,6 +63,12 @@ public final class PlaceSample {
       int at = (int) edge(lats, share);
       return List.of(within(latRange(box.latFromE7(), at)), within(latRange(at, box.latUntilE7())));
     }
+    return divideInTime(share);
+  }
+
+  /** The same in time alone. */
+  public List<PlaceSample> divideInTime(double share) {
+    long[] times = sorted(Point::timeMillis);
     if (varies(times)) {
       long at = edge(times, share);
       return List.of(

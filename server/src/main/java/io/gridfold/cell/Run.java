@@ -10,7 +10,6 @@ import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.reading.Totals;
 import io.gridfold.walk.RowFilter;
-import io.gridfold.walk.Visitor;
 import io.gridfold.walk.Walk;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A box that matches m rows of a slab reads about 4 sqrt(m / leafRows) leaves. Any thread may
  * read a run.
  */
-public final class Run implements Part, Mappable {
+public final class Run implements Part, RunSource.Stored, Mappable {
   /** "GFRUN". Then come a byte each for the width of tags, the layers but one, and the format. */
   private static final long MAGIC = 0x4E_55_52_46_47L;
 
@@ -56,6 +56,8 @@ public final class Run implements Part, Mappable {
   private final int layers;
   private final long lastCut;
   private final Box bounds;
+  private final long typicalMillis;
+  private final Box usualTimes;
   private final Source source;
 
   /** The dictionary, and through it the image. Null while a file is not mapped. */
@@ -109,6 +111,11 @@ public final class Run implements Part, Mappable {
     Summary all = Summary.of(slabs);
     rows = all.count;
     bounds = all.bounds();
+    typicalMillis = timeOfRank(slabs::timeMin, rows / 2);
+    usualTimes =
+        Box.ALL.during(
+            timeOfRank(slabs::timeMin, rows / 16),
+            timeOfRank(slabs::timeMax, rows - 1 - rows / 16) + 1);
   }
 
   private Run(Image image, long lastCut) {
@@ -273,25 +280,40 @@ public final class Run implements Part, Mappable {
     return layers;
   }
 
-  @Override
-  public int tagBits() {
+  int tagBits() {
     return tagBits;
   }
 
-  /** How many of its rows lie in a box. */
+  @Override
   public int rowsIn(Box box) {
     var inside = new Totals(1);
     Search.offer(List.of(this), Walk.of(box, Buckets.of(box), inside), null);
     return (int) inside.count(0);
   }
 
-  /** When the fullest slab begins: the run's place in time, whatever its stragglers. */
+  /** When the slab with its middle row begins. */
+  @Override
   public long typicalMillis() {
-    int fullest = 0;
-    for (int slab = 1; slab < slabs.size(); slab++) {
-      fullest = slabs.count(slab) > slabs.count(fullest) ? slab : fullest;
+    return typicalMillis;
+  }
+
+  @Override
+  public Box usualTimes() {
+    return usualTimes;
+  }
+
+  /** The latest of the slabs' times before which no more than so many rows have theirs. */
+  private long timeOfRank(IntToLongFunction timeOfSlab, int rank) {
+    long latest = Long.MIN_VALUE;
+    for (int slab = 0; slab < slabs.size(); slab++) {
+      long time = timeOfSlab.applyAsLong(slab);
+      int before = 0;
+      for (int other = 0; other < slabs.size(); other++) {
+        before += timeOfSlab.applyAsLong(other) < time ? slabs.count(other) : 0;
+      }
+      latest = before <= rank ? Math.max(latest, time) : latest;
     }
-    return slabs.timeMin(fullest);
+    return latest;
   }
 
   /** Whether it has several slabs beyond those of early and late stragglers. */
@@ -336,7 +358,7 @@ public final class Run implements Part, Mappable {
     if (count == 0) {
       return;
     }
-    Work.ROW_SOUGHT.count(count);
+    Work.ROW_FILTERED.count(count);
     // A search of the cells costs as much as many looks at a filter.
     lookUps.addAndGet(known == null ? 32L * count : count);
     if (known != null) {
@@ -363,7 +385,8 @@ public final class Run implements Part, Mappable {
   }
 
   @Override
-  public void forEach(Box box, Visitor visitor) {
+  public void unpack(Box box, UnpackedRows draft) {
+    int[] relayered = Arrays.stream(layerTable(), 0, layers).mapToInt(draft::layerOf).toArray();
     var leaves = new Leaves(this, box, RowFilter.NONE);
     for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
       Turn.giveWay();
@@ -371,9 +394,31 @@ public final class Run implements Part, Mappable {
       long[] values = leaf.decode(Leaf.VALUE);
       long[] lats = leaf.decode(Leaf.LAT);
       long[] times = leaf.decode(Leaf.TIME);
+      long[] codes = leaf.decode(Leaf.SENSOR);
+      long[] tags = leaf.decode(Leaf.TAG);
+      long[] layerOf = leaf.decode(Leaf.LAYER);
       for (int row = 0; row < leaf.rows(); row++) {
         if (box.contains((int) lons[row], (int) lats[row], times[row])) {
-          visitor.visit((int) lons[row], (int) lats[row], times[row], values[row]);
+          draft.add((int) codes[row], times[row], (int) lons[row], (int) lats[row], values[row]);
+          draft.labelLast((int) tags[row], relayered[(int) layerOf[row]]);
+        }
+      }
+    }
+    draft.nameSensors(sensors().inOrder());
+  }
+
+  @Override
+  public void sample(Box box, PlaceSample.Builder sample) {
+    var leaves = new Leaves(this, box, RowFilter.NONE);
+    int row = 0;
+    for (Leaf leaf = leaves.next(); leaf != null; row -= leaf.rows(), leaf = leaves.next()) {
+      if (row < leaf.rows()) {
+        Turn.giveWay();
+        long[] lons = leaf.decode(Leaf.LON);
+        long[] lats = leaf.decode(Leaf.LAT);
+        long[] times = leaf.decode(Leaf.TIME);
+        while (row < leaf.rows()) {
+          row += sample.add((int) lons[row], (int) lats[row], times[row]);
         }
       }
     }

@@ -39,7 +39,7 @@ public final class RunBuilder {
 
   /** The parts' rows that lie in a box, or null if there are none. */
   public static @Nullable Run merge(
-      List<? extends Part> parts, Box kept, RunShape shape, Workspace space) {
+      List<? extends RunSource> parts, Box kept, RunShape shape, Workspace space) {
     space.draft.begin(parts, kept);
     Work.ROW_BUILT.count(space.draft.size());
     return space.draft.size() == 0 ? null : new RunBuilder(space, shape).build();

@@ -94,14 +94,6 @@ public final class Sensors {
     return offsets[code];
   }
 
-  /** Gives each of so many texts its pair of a hash and a code, from a position in {@code out}. */
-  void add(byte[] text, int[] starts, int count, long[] out, int outFrom) {
-    number(text, starts, 0, count);
-    for (int i = 0; i < count; i++) {
-      out[outFrom + i] = Pairs.of(hash(text, starts, i), codes[i]);
-    }
-  }
-
   /** The codes of up to a {@link #BATCH} of texts, in an array that the next call uses again. */
   public int[] number(byte[] text, int[] starts, int from, int until) {
     makeRoom(until - from, starts[until] - starts[from]);
@@ -223,14 +215,14 @@ public final class Sensors {
   }
 
   /** Forgets all sensors, and makes room for what some parts will probably add. */
-  void begin(List<? extends Part> parts) {
-    long offered = parts.stream().mapToLong(Part::sensorCount).sum();
-    long text = parts.stream().mapToLong(Part::sensorBytes).sum();
+  void begin(List<? extends RunSource> parts) {
+    long offered = parts.stream().mapToLong(RunSource::sensorCount).sum();
+    long text = parts.stream().mapToLong(RunSource::sensorBytes).sum();
     boolean fresh = parts.stream().allMatch(Tail.class::isInstance);
     long likely =
         fresh
             ? Math.min(offered, estimateDistinct(parts, offered))
-            : parts.stream().mapToInt(Part::sensorCount).max().orElse(0);
+            : parts.stream().mapToInt(RunSource::sensorCount).max().orElse(0);
     looking = !fresh || WORTH_ONE_IN * (offered - likely) >= offered;
     likely = looking ? likely : offered;
 
@@ -241,10 +233,10 @@ public final class Sensors {
   }
 
   /** Counts the sensors whose hashes begin with zeros, and scales that up. */
-  private static long estimateDistinct(List<? extends Part> tails, long rows) {
+  private static long estimateDistinct(List<? extends RunSource> tails, long rows) {
     int zeros = Planes.bits(rows / SAMPLED_ROWS);
     var seen = new IntHashSet();
-    for (Part part : tails) {
+    for (RunSource part : tails) {
       Rows some = ((Tail) part).contents();
       for (int row = 0; row < some.size(); row++) {
         int hash = Hashes.sensor(some, row);

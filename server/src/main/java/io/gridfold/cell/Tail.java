@@ -6,7 +6,6 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.walk.RowFilter;
-import io.gridfold.walk.Visitor;
 import io.gridfold.walk.Walk;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -66,12 +65,20 @@ public final class Tail implements Part {
   }
 
   @Override
-  public int tagBits() {
-    int any = 0;
-    for (int row = 0; row < Math.min(rows(), rows.tags().length); row++) {
-      any |= rows.tags()[row];
+  public int rowsIn(Box box) {
+    return rows();
+  }
+
+  @Override
+  public void unpack(Box box, UnpackedRows draft) {
+    if (box.contains(bounds)) {
+      draft.add(stored(), this::hash);
+    } else {
+      scan(box)
+          .forEachRemaining(some ->
+              draft.add(
+                  some, row -> Hashes.reading(Hashes.sensor(some.rows(), row), some.rows(), row)));
     }
-    return Planes.bits(any);
   }
 
   public long memoryBytes() {
@@ -135,16 +142,6 @@ public final class Tail implements Part {
             0, box.overlaps(bounds) ? Math.ceilDiv(rows() - firstRow, BATCH_ROWS) : 0)
         .mapToObj(batch -> rowsIn(box, sinceCut, firstRow + batch * BATCH_ROWS))
         .iterator();
-  }
-
-  @Override
-  public void forEach(Box box, Visitor visitor) {
-    for (int row = box.overlaps(bounds) ? 0 : rows(); row < rows(); row++) {
-      if (box.contains(rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row])) {
-        visitor.visit(
-            rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row], rows.valueE6()[row]);
-      }
-    }
   }
 
   /** Offers a walk the readings from one row on. */

@@ -2,11 +2,8 @@ package io.gridfold.cell;
 
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
-import io.gridfold.walk.RowFilter;
-import java.util.Arrays;
-import java.util.BitSet;
+import io.gridfold.reading.StoredRows;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
@@ -14,7 +11,7 @@ import java.util.function.IntUnaryOperator;
  * Rows of a run that is being built, unpacked and in no order. A row's fields share a cache line,
  * since leaves pick their rows from all over. One thread uses it.
  */
-final class UnpackedRows {
+public final class UnpackedRows {
   private static final int WORDS = 4;
 
   /** With the array's header, these make the first row begin on half a cache line. */
@@ -28,79 +25,115 @@ final class UnpackedRows {
   /** A row's layer lies above its sensor's code. */
   private static final int CODE_BITS = Integer.SIZE - Layers.MOST_BITS;
 
+  /** A source's sensors, which are asked for in the order of their codes. */
+  public interface Ids {
+    /** Copies one's text, and returns its length. */
+    int read(int code, byte[] into, int at);
+  }
+
   private final Sensors sensors;
   private long[] words = {};
   private Layers layers = new Layers(List.of());
-  private int tagBits;
 
-  /** Used only if {@link #tagBits} is not 0. */
+  /** Every bit that some row's tags have. */
+  private int tagsSeen;
+
+  /** Used only once a row has tags. */
   private char[] tags = {};
 
   private int size;
+
+  /** The rows from here on still have their source's codes, and no hashes. */
+  private int named;
+
+  /** For each of that source's codes: 0 if no row has it, and in the end a hash and a new code. */
+  private long[] renamed = {};
 
   UnpackedRows(Sensors sensors) {
     this.sensors = sensors;
   }
 
-  /** Becomes the rows of some parts that lie in a box. All their sensors are numbered at once. */
-  void begin(List<? extends Part> parts, Box kept) {
+  /** Becomes the rows of some sources that lie in a box. */
+  void begin(List<? extends RunSource> sources, Box kept) {
     size = 0;
-    sensors.begin(parts);
-    layers = new Layers(parts.stream().map(Part::cuts).toList());
-    tagBits = parts.stream().mapToInt(Part::tagBits).max().orElse(0);
-    makeRoom(
-        parts.stream()
-            .mapToInt(part -> part instanceof Run run ? run.rowsIn(kept) : part.rows())
-            .sum());
-    for (Part part : parts) {
-      if (!kept.contains(part.bounds())) {
-        switch (part) {
-          case Tail tail ->
-              tail.scan(kept)
-                  .forEachRemaining(some ->
-                      add(
-                          some.rows(),
-                          some.cuts(),
-                          row ->
-                              Hashes.reading(Hashes.sensor(some.rows(), row), some.rows(), row)));
-          case Run run -> addPartOf(run, kept);
-        }
-        continue;
-      }
-      switch (part) {
-        case Tail tail -> add(tail.contents(), tail.cuts(), tail::hash);
-        case Run run -> {
-          long[] renamed = run.sensors().addTo(sensors);
-          int[] relayered = relayer(run);
-          var leaves = new Leaves(run, kept, RowFilter.NONE);
-          for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
-            Turn.giveWay();
-            add(leaf, renamed, relayered);
-          }
-        }
-      }
-    }
-  }
-
-  private int[] relayer(Run run) {
-    return Arrays.stream(run.layerTable(), 0, run.layers()).mapToInt(layers::of).toArray();
-  }
-
-  private void makeRoom(int rows) {
+    tagsSeen = 0;
+    sensors.begin(sources);
+    layers = new Layers(sources.stream().map(RunSource::cuts).toList());
+    int rows = sources.stream().mapToInt(source -> source.rowsIn(kept)).sum();
     if (capacity() < rows) {
       // Once it has been used, it grows in steps, so as to grow seldom.
       words = new long[SKIPPED_WORDS + WORDS * Math.max(rows, capacity() + capacity() / 4)];
     }
-    if (tagBits > 0 && tags.length < capacity()) {
-      tags = new char[capacity()];
+    for (RunSource source : sources) {
+      named = size;
+      renamed = new long[source instanceof Tail ? 0 : source.sensorCount()];
+      source.unpack(kept, this);
     }
+    renamed = new long[0];
   }
 
   int capacity() {
     return words.length / WORDS;
   }
 
-  private void add(Rows rows, Cuts cuts, IntUnaryOperator hashes) {
+  /** The layer for rows with one of the sources' cuts. */
+  public int layerOf(long cut) {
+    return layers.of(cut);
+  }
+
+  /** Adds a row with its source's code for the sensor. {@link #nameSensors} follows the last. */
+  public void add(int code, long timeMillis, int lonE7, int latE7, long valueE6) {
+    renamed[code] = 1;
+    put(Pairs.of(0, code), timeMillis, Pairs.of(lonE7, latE7), valueE6);
+  }
+
+  /** Follows each row. */
+  public void labelLast(int tag, int layer) {
+    words[WORDS * (size - 1) + HASH_AND_SENSOR] |= (long) layer << CODE_BITS;
+    if ((tagsSeen | tag) != 0) {
+      tags = tagsSeen == 0 ? new char[capacity()] : tags;
+      tags[size - 1] = (char) tag;
+      tagsSeen |= tag;
+    }
+  }
+
+  /** Numbers the sensors that a source's rows have, and no others. */
+  public void nameSensors(Ids ids) {
+    int[] codes = new int[Math.min(Sensors.BATCH, renamed.length)];
+    int[] starts = new int[codes.length + 1];
+    byte[] text = new byte[codes.length * Rows.MAX_SENSOR_BYTES];
+    for (int code = 0; code < renamed.length; ) {
+      Turn.giveWay();
+      int count = 0;
+      for (; count < codes.length && code < renamed.length; code++) {
+        if (renamed[code] != 0) {
+          starts[count + 1] = starts[count] + ids.read(code, text, starts[count]);
+          codes[count++] = code;
+        }
+      }
+      int[] numbers = sensors.number(text, starts, 0, count);
+      for (int i = 0; i < count; i++) {
+        renamed[codes[i]] =
+            Pairs.of(Hashes.sensor(text, starts[i], starts[i + 1] - starts[i]), numbers[i]);
+      }
+    }
+    for (; named < size; named = Math.min(size, named + RunShape.MAX_LEAF_ROWS)) {
+      Turn.giveWay();
+      rename(named, Math.min(size, named + RunShape.MAX_LEAF_ROWS));
+    }
+  }
+
+  private void rename(int from, int until) {
+    for (int row = from; row < until; row++) {
+      long sensor = renamed[sensorCode(row)];
+      int hash = Hashes.reading(Pairs.high(sensor), time(row), place(row), value(row));
+      words[WORDS * row + HASH_AND_SENSOR] =
+          Pairs.of(hash, layer(row) << CODE_BITS | Pairs.low(sensor));
+    }
+  }
+
+  void add(StoredRows stored, IntUnaryOperator hashes) {
+    Rows rows = stored.rows();
     int stretch = 0;
     int layer = 0;
     int layerUntil = 0;
@@ -110,89 +143,23 @@ final class UnpackedRows {
       int[] codes = sensors.number(rows.sensorBytes(), rows.sensorOffsets(), from, until);
       for (int row = from; row < until; row++) {
         if (row == layerUntil) {
-          layer = layers.of(cuts.cut(stretch));
-          layerUntil = cuts.until(stretch++);
+          layer = layers.of(stored.cuts().cut(stretch));
+          layerUntil = stored.cuts().until(stretch++);
         }
+        long sensor = Pairs.of(hashes.applyAsInt(row), codes[row - from]);
         long place = Pairs.of(rows.lonE7()[row], rows.latE7()[row]);
-        put(
-            hashes.applyAsInt(row),
-            codes[row - from],
-            rows.timeMillis()[row],
-            place,
-            rows.valueE6()[row]);
+        put(sensor, rows.timeMillis()[row], place, rows.valueE6()[row]);
         labelLast(rows.tag(row), layer);
       }
     }
   }
 
-  private void add(Leaf leaf, long[] renamed, int[] relayered) {
-    long[] lons = leaf.decode(Leaf.LON);
-    long[] values = leaf.decode(Leaf.VALUE);
-    long[] lats = leaf.decode(Leaf.LAT);
-    long[] times = leaf.decode(Leaf.TIME);
-    long[] codes = leaf.decode(Leaf.SENSOR);
-    long[] tagOf = leaf.decode(Leaf.TAG);
-    long[] layerOf = leaf.decode(Leaf.LAYER);
-    for (int row = 0; row < leaf.rows(); row++) {
-      codes[row] = renamed[(int) codes[row]];
-    }
-    for (int row = 0; row < leaf.rows(); row++) {
-      long place = Pairs.of((int) lons[row], (int) lats[row]);
-      add(codes[row], times[row], place, values[row]);
-      labelLast((int) tagOf[row], relayered[(int) layerOf[row]]);
-    }
-  }
-
-  /** Unpacks a run's rows in a box, and numbers only the sensors that those have. */
-  private void addPartOf(Run run, Box box) {
-    long[] renamed = new long[run.sensorCount()];
-    int[] relayered = relayer(run);
-    var known = new BitSet(renamed.length);
-    var sensor = new Dictionary.Reader();
-    var leaves = new Leaves(run, box, RowFilter.NONE);
-    for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
-      Turn.giveWay();
-      long[] lons = leaf.decode(Leaf.LON);
-      long[] values = leaf.decode(Leaf.VALUE);
-      long[] lats = leaf.decode(Leaf.LAT);
-      long[] times = leaf.decode(Leaf.TIME);
-      long[] codes = leaf.decode(Leaf.SENSOR);
-      long[] tagOf = leaf.decode(Leaf.TAG);
-      long[] layerOf = leaf.decode(Leaf.LAYER);
-      for (int row = 0; row < leaf.rows(); row++) {
-        if (box.contains((int) lons[row], (int) lats[row], times[row])) {
-          int code = (int) codes[row];
-          if (!known.get(code)) {
-            known.set(code);
-            sensor.seek(run.sensors(), code);
-            int[] ends = {sensor.from(), sensor.from() + sensor.length()};
-            sensors.add(sensor.bytes(), ends, 1, renamed, code);
-          }
-          add(renamed[code], times[row], Pairs.of((int) lons[row], (int) lats[row]), values[row]);
-          labelLast((int) tagOf[row], relayered[(int) layerOf[row]]);
-        }
-      }
-    }
-  }
-
-  private void add(long sensorHashAndCode, long time, long place, long value) {
-    int hash = Hashes.reading(Pairs.high(sensorHashAndCode), time, place, value);
-    put(hash, Pairs.low(sensorHashAndCode), time, place, value);
-  }
-
-  private void put(int hash, int code, long time, long place, long value) {
+  private void put(long hashAndCode, long time, long place, long value) {
     int at = WORDS * size++;
     words[at + TIME] = time;
     words[at + PLACE] = place;
     words[at + VALUE] = value;
-    words[at + HASH_AND_SENSOR] = Pairs.of(hash, code);
-  }
-
-  private void labelLast(int tag, int layer) {
-    words[WORDS * (size - 1) + HASH_AND_SENSOR] |= (long) layer << CODE_BITS;
-    if (tagBits > 0) {
-      tags[size - 1] = (char) tag;
-    }
+    words[at + HASH_AND_SENSOR] = hashAndCode;
   }
 
   Layers layers() {
@@ -200,7 +167,7 @@ final class UnpackedRows {
   }
 
   int tagBits() {
-    return tagBits;
+    return Planes.bits(tagsSeen);
   }
 
   int size() {
@@ -240,6 +207,6 @@ final class UnpackedRows {
   }
 
   int tag(int row) {
-    return tagBits == 0 ? 0 : tags[row];
+    return tagsSeen == 0 ? 0 : tags[row];
   }
 }

@@ -9,9 +9,11 @@ import java.util.function.ObjLongConsumer;
 public enum Work {
   /** A row that is offered to a tile, and checked against the rows in memory. */
   ROW_ADDED,
-  /** A row whose time lies within a segment's, so that it may be a repeat of one there. */
+  /** A row whose time lies within a segment's, so that its filter is asked. */
+  ROW_FILTERED,
+  /** One whose time lies within a slab's, so that its leaf is read. */
   ROW_SOUGHT,
-  /** Such a row that no filter has ruled out, so that the segment itself is read. */
+  /** Such a row that neither has ruled out, so that all its fields are compared. */
   ROW_PROBED,
   /** A row that a hot index takes. */
   ROW_FOLDED,

@@ -203,7 +203,7 @@ final class Front {
         // Most of its room was for that bin.
         head = head.from(0);
       }
-      into.slab.lastCut = lastCut;
+      into.slab.cuts = into.slab.cuts.then(binUntilMillis, lastCut);
       closedUntilMillis = binUntilMillis;
       closedBins++;
     }

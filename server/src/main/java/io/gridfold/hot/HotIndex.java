@@ -8,7 +8,7 @@ import io.gridfold.reading.Cuts;
 import io.gridfold.reading.StoredRows;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,15 +76,15 @@ public final class HotIndex {
   }
 
   /** Takes the slab files of a checkpoint, before anything else. It reads none. */
-  public void open(List<SlabFile> files, ToLongFunction<SlabFile> lastCuts) {
+  public void open(List<SlabFile> files, Function<SlabFile, long[]> cuts) {
     long newestCut = 0;
     for (List<SlabFile> ofOne : SlabFile.bySlab(files)) {
       var slab = new TileSlab(new StoredSlab(ofOne, shape, readers));
       slab.finished = true;
-      slab.lastCut = ofOne.stream().mapToLong(lastCuts).max().orElseThrow();
+      ofOne.forEach(file -> slab.cuts = slab.cuts.then(cuts.apply(file)));
       slabs.add(slab);
-      if (slab.lastCut >= newestCut) {
-        newestCut = slab.lastCut;
+      if (slab.cuts.last() >= newestCut) {
+        newestCut = slab.cuts.last();
         demand.newestMillis = slab.stored.untilMillis();
       }
     }

@@ -12,16 +12,19 @@ public final class TileSlab {
   /**
    * The slab in one version of its tile.
    *
-   * @param lastCut none of its rows was first stored after this cut
    * @param finished whether it takes no more bins
    */
-  public record At(TileSlab slab, SlabVersion rows, long lastCut, boolean finished) {
-    /** Its rows in a box, in small batches. */
-    public Iterator<StoredRows> scan(Box box) {
-      return StoredRows.of(rows.scan(box), lastCut);
+  public record At(TileSlab slab, SlabVersion rows, CutsByTime cuts, boolean finished) {
+    /** Its rows in a box that may have come after a cut, in small batches. */
+    Iterator<StoredRows> scan(Box box, long sinceCut) {
+      return StoredRows.of(rows.scan(box.intersect(cuts.since(sinceCut))), cuts::label);
     }
 
-    /** How many they are. */
+    public boolean isAllInFiles() {
+      return finished && slab.stored.isSaved();
+    }
+
+    /** How many of its rows lie in a box. */
     public long rowsIn(Box box) {
       var inside = new Totals(1);
       try {
@@ -40,12 +43,12 @@ public final class TileSlab {
     }
 
     At refreshed() {
-      return new At(slab, rows.refreshed(), lastCut, finished);
+      return new At(slab, rows.refreshed(), cuts, finished);
     }
   }
 
   public final StoredSlab stored;
-  long lastCut;
+  CutsByTime cuts = CutsByTime.NONE;
   boolean finished;
   private volatile boolean gone;
 

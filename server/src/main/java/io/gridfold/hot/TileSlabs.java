@@ -47,7 +47,7 @@ final class TileSlabs {
             new TileSlab.At(
                 slab,
                 slab.finished ? slab.stored.version() : slab.stored.version(ids),
-                slab.lastCut,
+                slab.cuts,
                 slab.finished))
         .toList();
   }

@@ -3,6 +3,7 @@ package io.gridfold.reading;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.function.Function;
 
 /** Rows out of a store, and by which cut each had been stored. */
 public record StoredRows(Rows rows, Cuts cuts) {
@@ -12,8 +13,8 @@ public record StoredRows(Rows rows, Cuts cuts) {
     return new StoredRows(rows, Cuts.of(cut, rows.size()));
   }
 
-  /** The same for each of some batches. */
-  public static Iterator<StoredRows> of(Iterator<Rows> batches, long cut) {
+  /** Gives each of some batches its cuts. */
+  public static Iterator<StoredRows> of(Iterator<Rows> batches, Function<Rows, StoredRows> label) {
     return new Iterator<>() {
       @Override
       public boolean hasNext() {
@@ -22,7 +23,7 @@ public record StoredRows(Rows rows, Cuts cuts) {
 
       @Override
       public StoredRows next() {
-        return of(batches.next(), cut);
+        return label.apply(batches.next());
       }
     };
   }

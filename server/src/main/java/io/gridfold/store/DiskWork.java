@@ -1,6 +1,7 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.Run;
+import io.gridfold.cell.RunSource;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Mappable;
@@ -55,7 +56,7 @@ final class DiskWork {
     sealer = new Sealer(node, contents, folder, manifest);
     this.folder = folder;
     regrouping = new Regrouping(node, folder, sealer);
-    slabs = new SlabUpkeep(node, folder, sealer);
+    slabs = new SlabUpkeep(node, folder, sealer, regrouping);
     job = new Job(node.background, this::step);
   }
 
@@ -94,7 +95,6 @@ final class DiskWork {
       onDamage.accept(e);
     }
     regrouping.end();
-    slabs.end();
     return true;
   }
 
@@ -103,12 +103,11 @@ final class DiskWork {
     Contents.Mark mark = now.mark();
     if (mark != null) {
       return now.settled() instanceof Contents.Settled rows
-          && node.withRoomFor(rows.side(), job, () -> seal(mark, rows));
+          && node.withRoomToSeal(RunSource.weight(rows.side()), job, () -> seal(mark, rows));
     }
     if (closing) {
       now.version().segments().forEach(segment -> node.filters.forget(segment.run()));
       regrouping.end();
-      slabs.end();
       folder.close();
       contents.close();
       closed.complete(null);
@@ -126,9 +125,7 @@ final class DiskWork {
    * spilled.
    */
   private boolean dropOutside(Version version, Box kept) {
-    if (kept.equals(stalled ? droppedTo : trimmedTo)
-        || regrouping.isUnderWay()
-        || slabs.isDissolving()) {
+    if (kept.equals(stalled ? droppedTo : trimmedTo) || regrouping.isUnderWay()) {
       return false;
     }
     droppedTo = kept;
@@ -192,9 +189,9 @@ final class DiskWork {
     if (regrouping.isUnderWay()) {
       return regrouping.step(job);
     }
-    boolean stepped = slabs.step(version.hot(), kept, job);
-    if (stepped || slabs.isDissolving()) {
-      return stepped;
+    var old = new OldHours(node, version);
+    if (slabs.step(version.hot(), old, kept, job)) {
+      return true;
     }
     List<Run> all = version.segments().stream().map(Segment::run).toList();
     List<Run> workable = all.stream().filter(node.policy::mayRewrite).toList();
@@ -206,23 +203,26 @@ final class DiskWork {
       }
       trimmedTo = kept;
     }
-    if (contents.locators.tend(version.segments(), folder, node.filters)) {
+    if (node.policy
+            .overlapping(version.segments())
+            .anyMatch(runs -> regrouping.beginInTime(runs, kept))
+        || contents.locators.tend(version.segments(), folder, node.filters)) {
       return true;
     }
-    List<Run> runs = node.policy.segmentsToMerge(version.segments(), node::isOld);
+    List<Run> runs = node.policy.segmentsToMerge(version.segments(), old::isForCompacting);
     if (!runs.isEmpty()) {
       return compact(runs, kept);
     }
-    boolean growing = all.stream().anyMatch(run -> node.policy.waits(run, node::isOld));
+    boolean growing = all.stream().anyMatch(run -> node.policy.waits(run, old::isForCompacting));
     for (Run run : workable) {
       // While later segments are turning old, one with room for them is rewritten with them.
       if (run.suitsShortWindows()
-          && node.isOld(run)
+          && old.isForCompacting(run)
           && !(growing && 2 * run.weight() <= node.settings.segmentRows())) {
         return compact(List.of(run), kept);
       }
     }
-    return regrouping.begin(version.segments(), kept);
+    return old.due(kept).anyMatch(period -> regrouping.beginByPlace(period, kept));
   }
 
   /** Whether enough of a file lies outside the tile's box to pay for rewriting it. */
@@ -231,6 +231,6 @@ final class DiskWork {
   }
 
   private boolean compact(List<Run> runs, Box kept) {
-    return node.withRoomFor(runs, job, () -> sealer.compact(runs, kept));
+    return node.withRoomFor(RunSource.weight(runs), job, () -> sealer.compact(runs, kept));
   }
 }

@@ -212,6 +212,7 @@ final class Folder {
                     run.outline(),
                     byPlace,
                     run.lastCut(),
+                    null,
                     Manifest.Kind.SEGMENT));
     segment.run().setFilter(run.filter());
     // Reads its end back, and spares the first query the wait.
@@ -220,16 +221,17 @@ final class Folder {
   }
 
   /** Writes some bins of a slab to a new file, which counts only once a manifest names it. */
-  TileFile.OfSlab writeBins(SlabFile.Draft bins, long lastCut) {
-    return (TileFile.OfSlab) stream(Manifest.Kind.SLAB, bins, lastCut);
+  TileFile.OfSlab writeBins(SlabFile.Draft bins, long[] cuts) {
+    return (TileFile.OfSlab) stream(Manifest.Kind.SLAB, bins, cuts[cuts.length - 1], cuts);
   }
 
   /** The same for a head. */
   TileFile writeHead(HotVersion hot) {
-    return stream(Manifest.Kind.HEAD, out -> HeadFile.write(hot, out), hot.headCut());
+    return stream(Manifest.Kind.HEAD, out -> HeadFile.write(hot, out), hot.headCut(), null);
   }
 
-  private TileFile stream(Manifest.Kind kind, SlabFile.Draft draft, long lastCut) {
+  private TileFile stream(
+      Manifest.Kind kind, SlabFile.Draft draft, long lastCut, long @Nullable [] cuts) {
     long number = nextNumber++;
     String name = kind.fileName(number);
     uncommitted.add(name);
@@ -247,7 +249,7 @@ final class Folder {
     }
     return open(
         new Manifest.Entry(
-            number, size.get(), (int) crc.getValue(), outline, false, lastCut, kind));
+            number, size.get(), (int) crc.getValue(), outline, false, lastCut, cuts, kind));
   }
 
   /** Hands on all the rows of a head's file, or throws {@link DamagedFileException}. */

@@ -46,6 +46,7 @@ record Manifest(@JsonProperty("cut") long cut, @JsonProperty("segments") List<En
    * @param kind absent in a manifest from before 0.5.0, which names only segments
    * @param byPlace whether a {@link Regrouping} wrote it, so that it is merged no more
    * @param lastCut no row in it was first stored after this cut
+   * @param cuts a slab file's; see {@link io.gridfold.hot.CutsByTime}
    */
   record Entry(
       @JsonProperty("number") long number,
@@ -54,18 +55,21 @@ record Manifest(@JsonProperty("cut") long cut, @JsonProperty("segments") List<En
       @JsonProperty("outline") @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] outline,
       @JsonProperty("byPlace") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPlace,
       @JsonProperty("lastCut") long lastCut,
+      @JsonProperty("cuts") @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] cuts,
       @JsonProperty("kind") Kind kind) {
     Entry {
       kind = Objects.requireNonNullElse(kind, Kind.SEGMENT);
     }
 
     Entry with(long newNumber, long @Nullable [] newOutline) {
-      return new Entry(newNumber, bytes, crc32c, newOutline, byPlace, lastCut, kind);
+      return new Entry(newNumber, bytes, crc32c, newOutline, byPlace, lastCut, cuts, kind);
     }
 
     /** An entry from before 0.5.0 has no last cut, and takes its manifest's. */
     private Entry storedBy(long cut) {
-      return lastCut != 0 ? this : new Entry(number, bytes, crc32c, outline, byPlace, cut, kind);
+      return lastCut != 0
+          ? this
+          : new Entry(number, bytes, crc32c, outline, byPlace, cut, cuts, kind);
     }
 
     String name() {

@@ -2,17 +2,25 @@ package io.gridfold.store;
 
 import io.gridfold.cell.Part;
 import io.gridfold.cell.Run;
+import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Chooses what to merge. Only neighbours merge, so runs stay short in time, and only when the
- * result is several times the largest of them, so a row is rewritten a logarithmic number of times.
+ * Chooses what to merge. Runs merge with those of the same times, and small ones with their
+ * neighbours, so they stay short in time. They do so only when the result is several times the
+ * largest of them, so a row is rewritten a logarithmic number of times.
  */
 record MergePolicy(StoreSettings settings) {
   private static final int MERGE_SEGMENTS = 4;
+
+  /** No more runs of the same times are merged at once. */
+  private static final int MOST_OVERLAPPING = 8;
 
   /**
    * A segment that is most of a slab is no quicker to search for being merged, so it waits until it
@@ -27,15 +35,55 @@ record MergePolicy(StoreSettings settings) {
     return run.weight() <= 3L * settings.segmentRows() / 2;
   }
 
-  /** Segments that are worth merging, or none. */
+  /** Neighbours that are worth merging into one segment, or none. */
   List<Run> segmentsToMerge(List<Segment> segments, Predicate<Run> isOld) {
-    List<Run> runs =
-        segments.stream()
-            .filter(segment -> !segment.file().byPlace())
-            .map(Segment::run)
-            .sorted(Comparator.comparingLong(Run::typicalMillis))
-            .toList();
-    return choose(runs, run -> waits(run, isOld));
+    return choose(inOrder(segments, Run::typicalMillis), run -> waits(run, isOld));
+  }
+
+  private List<Run> inOrder(List<Segment> segments, ToLongFunction<Run> time) {
+    return segments.stream()
+        .filter(segment -> !segment.file().byPlace() && mayRewrite(segment.run()))
+        .map(Segment::run)
+        .sorted(Comparator.comparingLong(time))
+        .toList();
+  }
+
+  /**
+   * Groups of runs with about the same times and sizes, however full. Divided anew in time, they
+   * are one deep. So in any order of arrival, an instant lies in only a few runs of each size and
+   * span.
+   */
+  Stream<List<Run>> overlapping(List<Segment> segments) {
+    List<Run> runs = inOrder(segments, run -> run.usualTimes().fromMillis());
+    return IntStream.range(0, runs.size())
+        .mapToObj(first -> alikeInSize(alikeInTime(runs.subList(first, runs.size()))))
+        .filter(group -> !group.isEmpty());
+  }
+
+  /** Those that begin in the first half of the first one, and are from half to twice as long. */
+  private static List<Run> alikeInTime(List<Run> runs) {
+    Box first = runs.getFirst().usualTimes();
+    return runs.stream()
+        .takeWhile(run -> run.usualTimes().fromMillis() - first.fromMillis() <= span(first) / 2)
+        .filter(run ->
+            span(run.usualTimes()) > span(first) / 2 && span(run.usualTimes()) / 2 < span(first))
+        .toList();
+  }
+
+  private static List<Run> alikeInSize(List<Run> runs) {
+    List<Run> bySize = runs.stream().sorted(Comparator.comparingInt(Run::rows)).toList();
+    for (int until = bySize.size(); until >= MERGE_SEGMENTS; until--) {
+      List<Run> group = bySize.subList(Math.max(0, until - MOST_OVERLAPPING), until);
+      if ((MERGE_SEGMENTS - 1L) * group.getLast().rows()
+          <= group.stream().mapToLong(Run::rows).sum()) {
+        return group;
+      }
+    }
+    return List.of();
+  }
+
+  static long span(Box times) {
+    return times.untilMillis() - times.fromMillis();
   }
 
   private List<Run> choose(List<Run> runs, Predicate<Run> waits) {

@@ -1,10 +1,10 @@
 package io.gridfold.store;
 
-import io.gridfold.cell.Part;
 import io.gridfold.cell.PeriodBuilder;
 import io.gridfold.cell.Run;
 import io.gridfold.cell.RunBuilder;
 import io.gridfold.cell.RunShape;
+import io.gridfold.cell.RunSource;
 import io.gridfold.cell.TotalsCache;
 import io.gridfold.cell.Workspace;
 import io.gridfold.env.DamagedFileException;
@@ -54,7 +54,9 @@ final class NodeStores implements Stores {
   final Workspaces workspaces = new Workspaces();
 
   /** Whether some store is regrouping. They take turns, since each needs room on the disk. */
-  final AtomicBoolean regrouping = new AtomicBoolean();
+  final AtomicBoolean regroupingByPlace = new AtomicBoolean();
+
+  final AtomicBoolean regroupingInTime = new AtomicBoolean();
 
   /** Has room for one store to join a slab's files. */
   final RoomQueue joining = new RoomQueue(1);
@@ -166,12 +168,13 @@ final class NodeStores implements Stores {
 
   /** Builds a segment of the parts' rows in a box; null if there are none. */
   @Nullable Segment mergeInto(
-      Function<Run, Segment> writer, List<? extends Part> parts, Box kept, boolean old) {
+      Function<Run, Segment> writer, List<? extends RunSource> parts, Box kept) {
     return workspaces.<@Nullable Segment>lend(
-        space -> merge(parts, kept, old, space) instanceof Run run ? writer.apply(run) : null);
+        space -> merge(parts, kept, space) instanceof Run run ? writer.apply(run) : null);
   }
 
-  private @Nullable Run merge(List<? extends Part> parts, Box kept, boolean old, Workspace space) {
+  private @Nullable Run merge(List<? extends RunSource> parts, Box kept, Workspace space) {
+    boolean old = parts.stream().allMatch(this::isOld);
     var shape = old ? RunShape.thick(settings.leafRows()) : settings.recentShape();
     Run run =
         DamagedFileException.<@Nullable Run>whileMapped(() ->
@@ -197,24 +200,22 @@ final class NodeStores implements Stores {
   }
 
   /** Old rows are asked for over long windows, which thick slabs serve best. */
-  boolean isOld(Part part) {
-    return part instanceof Run run && isOld(run.typicalMillis());
-  }
-
-  boolean isOld(long millis) {
-    return millis < newestMillis.get() - settings.recentMillis();
+  boolean isOld(RunSource source) {
+    return source instanceof RunSource.Stored stored
+        && stored.typicalMillis() < newestMillis.get() - settings.recentMillis();
   }
 
   /**
-   * Runs a task that merges these parts, a segment's worth at a time, if the node has memory for it
+   * Runs a task that merges so much, a segment's worth at a time, if the node has memory for it
    * now. If not, the job is woken when it may have.
    */
-  boolean withRoomFor(List<? extends Part> parts, Job job, Runnable task) {
-    return withRoomFor(parts.stream().mapToLong(Part::weight).sum(), job, task);
-  }
-
   boolean withRoomFor(long weight, Job job, Runnable task) {
     return merging.within(Math.min(weight, settings.segmentRows()), job, hurriable(task));
+  }
+
+  /** The same for a checkpoint, which goes before those. The job must ask until it has run. */
+  boolean withRoomToSeal(long weight, Job job, Runnable task) {
+    return merging.withinFirst(Math.min(weight, settings.segmentRows()), job, hurriable(task));
   }
 
   private Runnable hurriable(Runnable build) {

@@ -3,34 +3,36 @@ package io.gridfold.store;
 import io.gridfold.cell.PeriodBuilder;
 import io.gridfold.cell.PlaceSample;
 import io.gridfold.cell.Run;
+import io.gridfold.cell.RunSource;
+import io.gridfold.hot.SlabSource;
+import io.gridfold.hot.TileSlab;
 import io.gridfold.reading.Box;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites the segments of one old hour, which divide it in time, as about as many that divide it
- * by place. They are then the top of one tree for the whole hour, and their outlines are its
- * coarsest cells. A long window meets the edge of its box once an hour, and not once in each
- * segment. A short one reads slices that are as thin as the old segments; see {@link
- * PeriodBuilder}. A slow feed is regrouped by days.
+ * Rewrites segments and slabs as segments that divide their rows among them. Those of an {@link
+ * OldHours old hour} are divided <b>by place</b>, so a long window meets the edge of its box once
+ * an hour. Any others are divided <b>in time</b>.
  *
  * <p>It writes one segment at each step, and none counts until one manifest swaps them all for the
- * old. The store's disk job owns it.
+ * old files. The store's disk job owns it.
  */
 final class Regrouping {
-  private static final int LEAST_SEGMENTS = 4;
-  private static final int HOURS_A_DAY = 24;
   private static final int POINTS_A_SEGMENT = 1_024;
 
   /** Segments are planned this full, since the sample is rough. */
   private static final double FILL = 0.9;
 
-  /** The old segments and the new take room together, and must not fill the disk. */
+  /** The old files and the new take room together. This is twice what a row's weight does. */
+  private static final int ROOM_A_ROW = 24;
+
+  /** An old hour can wait until the disk has this much more. */
   private static final long SPARE_BYTES = 1 << 30;
 
   private final NodeStores node;
@@ -38,11 +40,16 @@ final class Regrouping {
   private final Sealer sealer;
   private @Nullable Work work;
 
-  /** Set when too many rows share a point and an instant. */
-  private boolean hopeless;
+  /** The bounds of sources that could not be divided, since too many rows share an instant. */
+  private final Set<Box> hopeless = new HashSet<>();
 
+  /** With a period it divides by place. Work of one segment has a turn of its own. */
   private record Work(
-      List<Run> sources, Box period, ArrayDeque<PlaceSample> left, List<Segment> written) {}
+      List<? extends RunSource.Stored> sources,
+      @Nullable Box period,
+      AtomicBoolean turn,
+      ArrayDeque<PlaceSample> left,
+      List<Segment> written) {}
 
   Regrouping(NodeStores node, Folder folder, Sealer sealer) {
     this.node = node;
@@ -50,72 +57,39 @@ final class Regrouping {
     this.sealer = sealer;
   }
 
-  /** While it is, nothing else may merge or trim the store's segments. */
+  /** While it is, nothing else may rewrite or drop the store's files. */
   boolean isUnderWay() {
     return work != null;
   }
 
-  /** Begins if some period is due, and no other store of the node is regrouping. */
-  boolean begin(List<Segment> segments, Box kept) {
-    List<Segment> old =
-        segments.stream()
-            .filter(segment -> !segment.file().byPlace() && node.isOld(segment.run()))
-            .filter(segment -> node.policy.mayRewrite(segment.run()))
-            .toList();
-    if (hopeless || !node.mayRegroup || old.size() < LEAST_SEGMENTS) {
+  /** Says whether it has begun. A node's stores take turns, since each needs room on the disk. */
+  boolean beginInTime(List<? extends RunSource.Stored> sources, Box kept) {
+    boolean small = RunSource.weight(sources) <= node.settings.segmentRows();
+    return begin(sources, null, small ? new AtomicBoolean() : node.regroupingInTime, 0, kept);
+  }
+
+  /** The same. This takes long, and so has turns apart. */
+  boolean beginByPlace(OldHours.Period period, Box kept) {
+    return node.mayRegroup
+        && begin(period.sources(), period.times(), node.regroupingByPlace, SPARE_BYTES, kept);
+  }
+
+  private boolean begin(
+      List<? extends RunSource.Stored> sources,
+      @Nullable Box period,
+      AtomicBoolean turn,
+      long spareBytes,
+      Box kept) {
+    if (turn.get()
+        || sources.stream().anyMatch(source -> hopeless.contains(source.bounds()))
+        || folder.freeBytes() < ROOM_A_ROW * RunSource.weight(sources) + spareBytes
+        || turn.getAndSet(true)) {
       return false;
     }
-    long hourMillis = Math.max(1, node.settings.recentMillis());
-    return begin(old, segments, kept, hourMillis)
-        || begin(old, segments, kept, HOURS_A_DAY * hourMillis);
-  }
-
-  private boolean begin(List<Segment> old, List<Segment> all, Box kept, long periodMillis) {
-    TreeMap<Long, List<Segment>> byPeriod =
-        old.stream()
-            .sorted(Comparator.comparingLong(segment -> segment.run().typicalMillis()))
-            .collect(
-                Collectors.groupingBy(
-                    segment -> segment.run().typicalMillis() / periodMillis,
-                    TreeMap::new,
-                    Collectors.toList()));
-    for (var group : byPeriod.entrySet()) {
-      long fromMillis = group.getKey() * periodMillis;
-      Box period = Box.ALL.during(fromMillis, fromMillis + periodMillis);
-      List<Segment> sources = group.getValue();
-      if (sources.size() >= LEAST_SEGMENTS && isOver(period, all, kept)) {
-        return begin(
-            sources.subList(0, Math.min(sources.size(), PeriodBuilder.MOST_SLICES)), period, kept);
-      }
-    }
-    return false;
-  }
-
-  /** Whether the tile has gone on past the period or ends in it, and all of the period is old. */
-  private boolean isOver(Box period, List<Segment> all, Box kept) {
-    boolean passed = kept.untilMillis() <= period.untilMillis();
-    for (Segment segment : all) {
-      if (segment.run().typicalMillis() >= period.untilMillis()) {
-        passed = true;
-      } else if (!node.isOld(segment.run())) {
-        return false;
-      }
-    }
-    return passed;
-  }
-
-  private boolean begin(List<Segment> sources, Box period, Box kept) {
-    long bytes = sources.stream().mapToLong(segment -> segment.file().bytes()).sum();
-    if (node.regrouping.get()
-        || folder.freeBytes() < 2 * bytes + SPARE_BYTES
-        || node.regrouping.getAndSet(true)) {
-      return false;
-    }
-    List<Run> runs = sources.stream().map(Segment::run).toList();
-    var begun = new Work(runs, period, new ArrayDeque<>(), new ArrayList<>());
+    var begun = new Work(sources, period, turn, new ArrayDeque<>(), new ArrayList<>());
     work = begun;
     begun.left.add(
-        PlaceSample.of(runs, kept, Math.ceilDiv(node.settings.segmentRows(), POINTS_A_SEGMENT)));
+        PlaceSample.of(sources, kept, Math.ceilDiv(node.settings.segmentRows(), POINTS_A_SEGMENT)));
     return true;
   }
 
@@ -125,46 +99,68 @@ final class Regrouping {
       return false;
     }
     if (!(now.left.peek() instanceof PlaceSample next)) {
-      sealer.swap(now.sources, List.of(), now.written);
-      node.regroupings.accept(1);
-      end();
+      swap(now);
       return true;
     }
     double weight =
         now.sources.stream()
-            .mapToDouble(
-                run -> (double) run.rowsIn(next.box()) * (double) run.weight() / run.rows())
+            .mapToDouble(one ->
+                (double) one.rowsIn(next.box()) * (double) one.weight() / Math.max(1, one.rows()))
             .sum();
     if (weight <= node.settings.segmentRows()) {
-      return node.withRoomFor(now.sources, job, () -> write(now, now.left.remove().box()));
+      return node.withRoomFor((long) weight, job, () -> write(now, now.left.remove().box()));
     }
     int pieces = (int) Math.ceil(weight / (FILL * node.settings.segmentRows()));
-    List<PlaceSample> parts = now.left.remove().divide(Math.floor(pieces / 2.0) / pieces);
+    double share = Math.floor(pieces / 2.0) / pieces;
+    now.left.remove();
+    List<PlaceSample> parts = now.period == null ? next.divideInTime(share) : next.divide(share);
     parts.reversed().forEach(now.left::push);
     if (parts.isEmpty()) {
-      hopeless = true;
+      now.sources.forEach(source -> hopeless.add(source.bounds()));
       end();
     }
     return true;
   }
 
   private void write(Work now, Box box) {
-    List<Run> sources = now.sources.stream().filter(run -> run.bounds().overlaps(box)).toList();
-    node.workspaces.lend(space -> {
-      if (PeriodBuilder.merge(
-              sources, box, now.period, now.sources.size(), node.settings.leafRows(), space)
-          instanceof Run run) {
-        now.written.add(folder.writeAside(run, true));
+    var sources = now.sources.stream().filter(source -> source.bounds().overlaps(box)).toList();
+    Segment segment;
+    if (now.period instanceof Box period) {
+      int slices = (int) Math.ceilDiv(RunSource.weight(now.sources), node.settings.segmentRows());
+      segment =
+          node.workspaces.<@Nullable Segment>lend(space ->
+              PeriodBuilder.merge(sources, box, period, slices, node.settings.leafRows(), space)
+                      instanceof Run run
+                  ? folder.writeAside(run, true)
+                  : null);
+    } else {
+      segment = node.mergeInto(run -> folder.writeAside(run, false), sources, box);
+    }
+    if (segment != null) {
+      now.written.add(segment);
+    }
+  }
+
+  private void swap(Work now) {
+    var runs = new ArrayList<Run>();
+    var slabs = new ArrayList<TileSlab>();
+    for (RunSource source : now.sources) {
+      if (source instanceof SlabSource slab) {
+        slabs.add(slab.at().slab());
+      } else {
+        runs.add((Run) source);
       }
-      return now;
-    });
+    }
+    sealer.swap(runs, slabs, now.written);
+    (now.period == null ? node.compactions : node.regroupings).accept(1);
+    end();
   }
 
   /** Deletes what it has written, unless a manifest names that now. */
   void end() {
-    if (work != null) {
+    if (work instanceof Work now) {
       work = null;
-      node.regrouping.set(false);
+      now.turn.set(false);
       folder.dropAside();
     }
   }

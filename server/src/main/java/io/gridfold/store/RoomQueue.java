@@ -1,7 +1,9 @@
 package io.gridfold.store;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Shares out room among stores' jobs without blocking a thread: a job that finds too little is
@@ -9,6 +11,10 @@ import java.util.List;
  */
 final class RoomQueue {
   private final LinkedHashSet<Job> waiting = new LinkedHashSet<>();
+
+  /** Those of them that no job passes, unless it is urgent too. */
+  private final Set<Job> urgent = new HashSet<>();
+
   private long room;
 
   RoomQueue(long room) {
@@ -16,11 +22,15 @@ final class RoomQueue {
   }
 
   /** Takes this much room if it is there, and says whether it was. */
-  private synchronized boolean enter(long size, Job job) {
-    if (size > room) {
+  private synchronized boolean enter(long size, Job job, boolean first) {
+    if (size > room || (!first && !urgent.isEmpty())) {
       waiting.add(job);
+      if (first) {
+        urgent.add(job);
+      }
       return false;
     }
+    urgent.remove(job);
     room -= size;
     return true;
   }
@@ -42,7 +52,16 @@ final class RoomQueue {
 
   /** Runs a task within this much room if it is there, and says whether it was. */
   boolean within(long size, Job job, Runnable task) {
-    if (!enter(size, job)) {
+    return within(size, job, false, task);
+  }
+
+  /** The same for an urgent task, whose job must ask again when it is woken. */
+  boolean withinFirst(long size, Job job, Runnable task) {
+    return within(size, job, true, task);
+  }
+
+  private boolean within(long size, Job job, boolean first, Runnable task) {
+    if (!enter(size, job, first)) {
       return false;
     }
     try {

@@ -66,7 +66,10 @@ final class Sealer {
           merge(rows.side(), kept, change);
           for (TileSlab.At slab : rows.hot().refreshed().slabs()) {
             if (slab.rows().unsaved() instanceof SlabFile.Draft bins) {
-              TileFile.OfSlab part = folder.writeBins(bins, slab.lastCut());
+              List<SlabFile> saved = slab.slab().stored.files();
+              long fromMillis = saved.isEmpty() ? 0 : saved.getLast().bounds().untilMillis();
+              TileFile.OfSlab part =
+                  folder.writeBins(bins, slab.cuts().during(fromMillis, slab.rows().untilMillis()));
               change.written.add(part);
               change.news.add(() -> slab.slab().stored.saved(part.body()));
               node.slabParts.accept(1);
@@ -111,8 +114,12 @@ final class Sealer {
   /** Replaces a slab's files by one, without the bins that end by a time, at the same cut. */
   void join(TileSlab.At slab, long fromMillis) {
     rearrange(change -> {
-      change.gone.addAll(slab.slab().stored.files());
-      TileFile.OfSlab joined = folder.writeBins(slab.rows().joined(fromMillis), slab.lastCut());
+      List<SlabFile> parts = slab.slab().stored.files();
+      change.gone.addAll(parts);
+      TileFile.OfSlab joined =
+          folder.writeBins(
+              slab.rows().joined(fromMillis),
+              slab.cuts().during(0, parts.getLast().bounds().untilMillis()));
       change.written.add(joined);
       change.news.add(() -> slab.slab().stored.replaceFiles(joined.body()));
     });
@@ -123,8 +130,7 @@ final class Sealer {
     for (var group :
         node.policy.groupsToSeal(
             parts.stream().filter(part -> part.bounds().overlaps(kept)).toList())) {
-      if (node.mergeInto(folder::write, group, kept, group.stream().allMatch(node::isOld))
-          instanceof Segment segment) {
+      if (node.mergeInto(folder::write, group, kept) instanceof Segment segment) {
         change.written.add(segment);
       }
     }

@@ -55,13 +55,13 @@ final class Store implements TileStore {
   }
 
   private static HotVersion open(HotIndex index, List<TileFile> stored) {
-    var lastCuts = new LinkedHashMap<SlabFile, Long>();
+    var cuts = new LinkedHashMap<SlabFile, long[]>();
     for (TileFile file : stored) {
       if (file.body() instanceof SlabFile bins) {
-        lastCuts.put(bins, file.file().lastCut());
+        cuts.put(bins, Objects.requireNonNull(file.file().cuts()));
       }
     }
-    index.open(List.copyOf(lastCuts.keySet()), bins -> Objects.requireNonNull(lastCuts.get(bins)));
+    index.open(List.copyOf(cuts.keySet()), bins -> Objects.requireNonNull(cuts.get(bins)));
     return index.version();
   }
 

@@ -28,13 +28,18 @@ class CutsAndTagsTest {
 
   private final Map<Reading, Label> first = new HashMap<>();
   private final List<Reading> sent = new ArrayList<>();
+  private StoreSettings settings = SETTINGS;
   private Rig rig;
   private int tagBits;
 
+  /** Rows count as new until their bin has closed. */
+  private long mostHeadRows;
+
   /** Two hours in 400 cuts. One row in ten is of any earlier time, and one is sent again. */
   private void feed(long seed, int bits) {
-    rig = new Rig(SETTINGS, Feed.Kind.TRAFFIC, seed);
+    rig = new Rig(settings, Feed.Kind.TRAFFIC, seed);
     tagBits = bits;
+    mostHeadRows = 0;
     first.clear();
     sent.clear();
     for (int now = HOUR + 5; now <= 3 * HOUR; now += 5) {
@@ -46,6 +51,9 @@ class CutsAndTagsTest {
         }
       }
       add(readings);
+      rig.store.foldTail();
+      rig.settle();
+      mostHeadRows = Math.max(mostHeadRows, ((Version) rig.store.current()).hot().headRows());
       if (rig.random.nextInt(6) == 0) {
         rig.checkpoint();
       }
@@ -98,15 +106,24 @@ class CutsAndTagsTest {
         }
       }
       assertTrue(
-          found.size() < 3 * Math.max(added, first.size() / 200), found.size() + " for " + added);
+          found.size() < 3L * Math.max(added, first.size() / 200) + 3 * mostHeadRows / 2,
+          found.size() + " for " + added);
     }
   }
 
+  /** It ends once a checkpoint finds it idle. */
+  private void endFront() {
+    rig.checkpoint();
+    rig.checkpoint();
+  }
+
   private void regroup() {
+    endFront();
     for (int cut = 0; cut < 4; cut++) {
       add(rig.random.longs(30, 9 * HOUR, 10 * HOUR).mapToObj(this::anywhere).toList());
     }
-    rig.checkpoint();
+    ((NodeStores) rig.stores).noteRows(first.size(), 9 * HOUR);
+    endFront();
     assertTrue(rig.counters.get("gridfold_regroupings_total") > 0);
   }
 
@@ -137,6 +154,26 @@ class CutsAndTagsTest {
     assertEveryIncrementIsWholeAndSmall(rig.store);
     rig.verify();
     assertEveryIncrementIsWholeAndSmall(handOver(handOver(rig.store, "second"), "third"));
+  }
+
+  @Property(tries = 8)
+  void theyOutlastSlabsWhichGoStraightToTheirOldHours(
+      @ForAll long seed, @ForAll @IntRange(max = 16) int bits) {
+    settings = new StoreSettings(16, 64, 16, 400, 1_024, HOUR, 1 << 26, 1 << 26);
+    feed(seed, bits);
+    assertTrue(((Version) rig.store.current()).hot().rows() > first.size() / 3);
+    assertEveryIncrementIsWholeAndSmall(rig.store);
+    rig.checkpoint();
+    rig.restart();
+    rig.store = rig.stores.open("tile", rig.damage::add);
+    assertEveryIncrementIsWholeAndSmall(rig.store);
+    long builtBefore = rig.counters.get("gridfold_store_built_rows_total");
+    regroup();
+    assertEveryIncrementIsWholeAndSmall(rig.store);
+    long compacted = rig.counters.get("gridfold_store_built_rows_total") - builtBefore;
+    assertTrue(compacted < first.size() / 10, compacted + " rows were compacted first");
+    assertTrue(((Version) rig.store.current()).hot().rows() < first.size() / 50);
+    rig.verify();
   }
 
   @Example
@@ -173,7 +210,14 @@ class CutsAndTagsTest {
     Manifest.Entry file = Manifest.decode("", rig.checkpoint().manifest()).segments().getFirst();
     var old =
         new Manifest.Entry(
-            file.number(), file.bytes(), file.crc32c(), null, false, 0, Manifest.Kind.SEGMENT);
+            file.number(),
+            file.bytes(),
+            file.crc32c(),
+            null,
+            false,
+            0,
+            null,
+            Manifest.Kind.SEGMENT);
     AtomicFile.write(rig.disk, "tile/manifest", new Manifest(9, List.of(old)).encode());
     rig.restart();
     TileStore opened = rig.stores.open("tile", rig.damage::add);

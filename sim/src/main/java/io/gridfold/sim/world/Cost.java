@@ -24,13 +24,16 @@ public enum Cost {
   ROW_PARSED(235, Code.CLIENTS, Per.ROW),
 
   ROW_ADDED(133, Code.ADDING, Per.ROW),
+  ROW_FILTERED(35, Code.ADDING, Per.ROW),
   ROW_SOUGHT(225, Code.ADDING, Per.ROW),
-  ROW_PROBED(475, Code.ADDING, Per.ROW),
+  ROW_PROBED(1_300, Code.ADDING, Per.ROW),
   ROW_FOLDED(195, Code.FOLDING, Per.ROW),
   ROW_BUILT(196, Code.BUILDING, Per.ROW),
   ROW_SCANNED(1.3, Code.STORED_SEARCH, Per.ROW),
   HOT_PART_SEARCHED(45_000, Code.HOT_SEARCH, Per.EVENT),
-  STORED_PART_SEARCHED(45_000, Code.STORED_SEARCH, Per.EVENT);
+  STORED_PART_SEARCHED(45_000, Code.STORED_SEARCH, Per.EVENT),
+  /** The same beside a hot index, where segments hold only late rows. */
+  SIDE_PART_SEARCHED(20_000, Code.STORED_SEARCH, Per.EVENT);
 
   /** A sync also waits so long for the disk. */
   static final long SYNC_WAIT_NANOS = 1_500_000;
@@ -89,16 +92,17 @@ public enum Cost {
     this.per = per;
   }
 
-  static Cost of(Work work) {
+  static Cost of(Work work, boolean smallNode) {
     return switch (work) {
       case ROW_ADDED -> ROW_ADDED;
+      case ROW_FILTERED -> ROW_FILTERED;
       case ROW_SOUGHT -> ROW_SOUGHT;
       case ROW_PROBED -> ROW_PROBED;
       case ROW_FOLDED -> ROW_FOLDED;
       case ROW_BUILT -> ROW_BUILT;
       case ROW_SCANNED -> ROW_SCANNED;
       case HOT_PART_SEARCHED -> HOT_PART_SEARCHED;
-      case STORED_PART_SEARCHED -> STORED_PART_SEARCHED;
+      case STORED_PART_SEARCHED -> smallNode ? STORED_PART_SEARCHED : SIDE_PART_SEARCHED;
     };
   }
 

@@ -98,6 +98,10 @@ public final class NodeThreads {
     spend(Cost.BYTE_SENT, message.bulkBytes() / (rows ? 1 : hardware.spec.rowWeight()));
   }
 
+  Cost costOf(Work work) {
+    return Cost.of(work, hardware.spec.small());
+  }
+
   void awaitSync() {
     spend(Cost.SYNC, 1);
     if (running != null) {

@@ -93,12 +93,12 @@ final class SimThread {
   }
 
   private void onWork(Work work, long units) {
-    threads.spend(Cost.of(work), units);
+    threads.spend(threads.costOf(work), units);
     await(threads.pageWaitNanos(work, units));
   }
 
   private void payInStrides(Coroutine own, Work work, long units) {
-    long stride = 1 + (long) (STRIDE_NANOS / threads.warmNanos(Cost.of(work)));
+    long stride = 1 + (long) (STRIDE_NANOS / threads.warmNanos(threads.costOf(work)));
     for (long left = units; left > 0; left -= stride) {
       onWork(work, Math.min(stride, left));
       if (process.taskNanos >= SLICE_NANOS) {

@@ -1,0 +1,99 @@
+package io.gridfold.hot;
+
+import io.gridfold.cell.PlaceSample;
+import io.gridfold.cell.RunSource;
+import io.gridfold.cell.UnpackedRows;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Cuts;
+import java.util.Arrays;
+
+/** A slab whose bins are all in files, as rows to build runs from. */
+public record SlabSource(TileSlab.At at) implements RunSource.Stored {
+  /** A sample is from so many spells of its time. */
+  private static final int SPELLS = 4;
+
+  /** Those have so many rows for each that is taken. */
+  private static final int READ_FOR_ONE = 64;
+
+  @Override
+  public int rows() {
+    return at.rows().rows();
+  }
+
+  @Override
+  public int sensorCount() {
+    return at.rows().sensorCount();
+  }
+
+  @Override
+  public long sensorBytes() {
+    return at.rows().sensorBytes();
+  }
+
+  @Override
+  public Box bounds() {
+    return at.rows().bounds();
+  }
+
+  @Override
+  public long typicalMillis() {
+    return at.rows().fromMillis() + (at.rows().untilMillis() - at.rows().fromMillis()) / 2;
+  }
+
+  @Override
+  public Box usualTimes() {
+    return bounds();
+  }
+
+  @Override
+  public Cuts cuts() {
+    SlabVersion slab = at.rows();
+    var cuts = new Cuts.Builder();
+    for (int bin = slab.firstBin; bin < slab.endBin; bin++) {
+      cuts.add(at.cuts().of(slab.millis(bin)), 1 + rows() / (slab.endBin - slab.firstBin));
+    }
+    return cuts.build();
+  }
+
+  @Override
+  public int rowsIn(Box box) {
+    return (int) at.rowsIn(box);
+  }
+
+  @Override
+  public void unpack(Box box, UnpackedRows draft) {
+    SlabVersion slab = at.rows();
+    int[] layers = new int[slab.endBin];
+    Arrays.setAll(layers, bin -> draft.layerOf(at.cuts().of(slab.millis(bin))));
+    SlabScan scan = slab.columns(box);
+    while (scan.next()) {
+      for (int row = 0; row < scan.size(); row++) {
+        draft.add(
+            scan.sensors[row], scan.times[row], scan.lons[row], scan.lats[row], scan.values[row]);
+        draft.labelLast(scan.tags[row], layers[slab.binAt(scan.times[row])]);
+      }
+    }
+    try (var access = scan.open()) {
+      draft.nameSensors(access::readId);
+    }
+  }
+
+  @Override
+  public void sample(Box box, PlaceSample.Builder sample) {
+    Box all = box.intersect(bounds());
+    int thinning = Math.max(1, sample.meanStride() / READ_FOR_ONE);
+    long spell = Math.ceilDiv(all.untilMillis() - all.fromMillis(), SPELLS);
+    long read = Math.ceilDiv(spell, thinning);
+    for (long from = all.fromMillis() + (spell - read) / 2;
+        from < all.untilMillis();
+        from += spell) {
+      SlabScan scan = at.rows().columns(all.during(from, from + read));
+      for (int row = 0; scan.next(); row -= scan.size()) {
+        while (row < scan.size()) {
+          row +=
+              Math.ceilDiv(sample.add(scan.lons[row], scan.lats[row], scan.times[row]), thinning);
+        }
+      }
+    }
+  }
+}
