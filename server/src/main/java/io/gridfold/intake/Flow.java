@@ -1,6 +1,7 @@
 package io.gridfold.intake;
 
 import io.gridfold.reading.Rows;
+import java.util.Arrays;
 
 /**
  * The writes of one dataset that are equally urgent. Each flow has its own credit, so one that must
@@ -20,13 +21,15 @@ public record Flow(String dataset, Urgency urgency) {
     HISTORY
   }
 
-  /** Goes by the newest of some rows, so a live feed's stragglers do not make it late. */
+  /**
+   * Goes by the median of some rows. So stragglers do not make a live feed late, and a backlog that
+   * reaches up to the present does not pass for live.
+   */
   static Flow of(String dataset, Rows rows, long nowMillis) {
-    long newestMillis = 0;
-    for (int row = 0; row < rows.size(); row += Math.ceilDiv(rows.size(), SAMPLED_ROWS)) {
-      newestMillis = Math.max(newestMillis, rows.timeMillis()[row]);
-    }
-    long ageMillis = nowMillis - newestMillis;
+    long[] times = new long[Math.min(SAMPLED_ROWS, rows.size())];
+    Arrays.setAll(times, i -> rows.timeMillis()[(int) ((long) i * rows.size() / times.length)]);
+    Arrays.sort(times);
+    long ageMillis = nowMillis - (times.length == 0 ? 0 : times[times.length / 2]);
     return new Flow(
         dataset,
         ageMillis > HISTORY_MILLIS

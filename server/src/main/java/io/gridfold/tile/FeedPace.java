@@ -74,6 +74,15 @@ final class FeedPace {
     return (long) (queuedBytes / queueRate);
   }
 
+  /** Whether they wait half as long as slows all writes. Late ones give way from then on. */
+  boolean keepsQueriesWaiting() {
+    return searchShare > LEAST_SEARCH_SHARE && waitNanos > mostWaitNanos() / 2;
+  }
+
+  private double mostWaitNanos() {
+    return (double) context.tuning().behindNanos() / 4;
+  }
+
   private void drain() {
     double left = queuedBytes - queueRate * (double) (context.nowNanos() - drainedAtNanos);
     queuedBytes = Math.clamp(left, 0, queueRate * 2 * (double) context.tuning().behindNanos());
@@ -123,7 +132,7 @@ final class FeedPace {
 
   /** It is 1 where queries wait as long as they should at most, or unsealed rows pile up. */
   private double strain(long waitedNanos, double fill, double nanos) {
-    double mostNanos = (double) context.tuning().behindNanos() / 4;
+    double mostNanos = mostWaitNanos();
     waitNanos =
         toward(
             waitNanos, Math.min((double) waitedNanos, MOST_STRAIN * mostNanos), nanos / WAIT_NANOS);

@@ -1,23 +1,41 @@
 package io.gridfold.tile;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
 import io.gridfold.intake.Flow.Urgency;
 import io.gridfold.intake.IntakeMessage.AskProgress;
 import io.gridfold.intake.IntakeMessage.Progress;
 import io.gridfold.ledger.Context;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
  * Tells streams' writers how far this node's replicas have come, which gives them their credit
- * back. A node that is short of memory or cores keeps it, from the least urgent writes first.
- * Called on the main loop.
- *
- * @param crowded whether queries wait for a core
+ * back. A node that is short of memory or cores keeps it, from the least urgent writes first. Owned
+ * by the main loop.
  */
-public record ProgressReports(Context context, Tiles tiles, BooleanSupplier crowded) {
+public final class ProgressReports {
   /** The share of the memory for unsealed rows beyond which only live writes earn credit. */
   private static final double LIVE_ONLY_FILL = 0.8;
+
+  /** Each stream's late writes earn their credit this often, however long queries wait. */
+  private static final long TRICKLE_NANOS = 500 * Tuning.MILLIS;
+
+  private final Context context;
+  private final Tiles tiles;
+  private final BooleanSupplier crowded;
+  private final Set<Integer> trickled = new HashSet<>();
+  private long trickledSinceNanos;
+
+  /** A node is {@code crowded} while queries wait for a core. */
+  public ProgressReports(Context context, Tiles tiles, BooleanSupplier crowded) {
+    this.context = context;
+    this.tiles = tiles;
+    this.crowded = crowded;
+    trickledSinceNanos = context.nowNanos();
+  }
 
   public void onAsk(NodeId from, AskProgress ask) {
     double fill = tiles.checkpointer().fill();
@@ -26,7 +44,9 @@ public record ProgressReports(Context context, Tiles tiles, BooleanSupplier crow
       boolean room =
           switch (urgency) {
             case LIVE -> fill < 1;
-            case LATE -> fill < LIVE_ONLY_FILL;
+            case LATE ->
+                fill < LIVE_ONLY_FILL
+                    && (trickles(ask.stream()) || !tiles.pace().keepsQueriesWaiting());
             case HISTORY -> fill < LIVE_ONLY_FILL && !crowded.getAsBoolean();
           };
       if (room) {
@@ -44,6 +64,14 @@ public record ProgressReports(Context context, Tiles tiles, BooleanSupplier crow
       level &= follower != null && follower.isCurrent();
     }
     context.send(from, new Progress(ask, cuts, roomFor, tiles.pace().holdNanos(), level));
+  }
+
+  private boolean trickles(int stream) {
+    if (context.nowNanos() - trickledSinceNanos > TRICKLE_NANOS) {
+      trickledSinceNanos = context.nowNanos();
+      trickled.clear();
+    }
+    return trickled.add(stream);
   }
 
   private long excuse(int tile) {
