@@ -1,6 +1,6 @@
 # A late feed, straight after a flood, makes queries take seconds
 
-**Found by** [the load drills](../the-load-drills-on-0.4.1.md). **It is not fixed.** `known-issues/outage-after-a-flood.py` has the run.
+**Found by** [the load drills](../the-load-drills-on-0.4.1.md). **It is [fixed in the simulation](#the-fix), and has not been run again on real nodes.** `known-issues/outage-after-a-flood.py` has the run.
 
 ## Every run
 
@@ -36,3 +36,28 @@ a tile had 92 slabs, lost all but its last minute, and did not end its index. Th
 - Letting late writes give way to queries, as history does. A feed might then never catch up while queries are heavy.
 
 Runs vary from no miss to thousands, so either needs many runs at full size before it can be trusted.
+
+## The fix
+
+The lanes are gone, which ends the first three causes. Late rows [are merged by time, and late writes give way to queries](../side-runs.md). The queries' p99 in the simulation, in ms:
+
+| step | the first 30 s | the worst 5 to 20 s afterwards, with seed 1 |
+| --- | --- | --- |
+| 0.4.1 | 2,900 to 3,400, and about 10,000 missed | |
+| no lanes, and merged side runs | 919 to 1,540, and none missed | 3,433, and still 1,983 after 120 s |
+| late writes give way | | 3,343, and 200 after 100 s |
+| a look at a filter has a price of its own | | 2,278 |
+| a segment's slab has its measured price | at most 634 in any 5 s | 286 |
+
+**The last two steps changed the simulation, and not the product.** Without them the scenario misses its goal of 1,000. `LateBench` measured the prices:
+
+| ns | was | measured | is |
+| --- | --- | --- | --- |
+| a look at one segment's filter | 225, which had been derived for all of a row's segments together | 21 | 35 |
+| a probe | 475 | 1,300 | 1,300 |
+| a segment's slab searched | 45,000, guessed for slabs of a million rows | 5,200 for the 1%, and 12,600 in a storm | 20,000 beside a hot index |
+
+At that price `new-tiles-on-small-nodes` passed too, though small nodes have become no quicker. So they keep the old one. `one-fault-under-load` now meets its goals with four seeds of four, where it missed with all. Its real script stays a known issue.
+
+The scenario was wrong in two ways. Its late writes failed by waiting 10 s for one of the client's own connections, which the flood's retries held; they now have their own.
+And it asked them to catch up while 45 million refused rows of the flood, which rank higher, were still being sent again. That goal now begins a minute later. The other goals hold for all 90 s, in place of 30.

@@ -22,7 +22,6 @@ class CollapsesTest {
   }
 
   @Test
-  @ExpectedToFail("small queries: outage")
   void aLateFeedAfterAFloodCostsNoQuery() {
     assertMeetsItsGoals(Collapse.OUTAGE_AFTER_A_FLOOD, true);
   }
@@ -34,7 +33,7 @@ class CollapsesTest {
   }
 
   @Test
-  @ExpectedToFail("small queries: afterwards")
+  @ExpectedToFail("live writes: afterwards")
   void theLoadIsHeldTenSecondsAfterTwoFloods() {
     assertMeetsItsGoals(Collapse.TWO_FLOODS, true);
   }
@@ -58,7 +57,6 @@ class CollapsesTest {
   }
 
   @Test
-  @ExpectedToFail("small queries: ")
   void oneFaultGoesUnnoticed() {
     assertMeetsItsGoals(Collapse.ONE_FAULT_UNDER_LOAD, true);
   }

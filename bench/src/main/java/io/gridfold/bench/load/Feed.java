@@ -172,7 +172,8 @@ public final class Feed {
 
   private void sendLate(Source source, int slots) throws InterruptedException {
     bulkRoom.acquire();
-    Write write = write(source.take(world, slots), BULK_TIMEOUT);
+    throwIfRefused();
+    var write = new Write(traffic, source.take(world, slots), BULK_TIMEOUT, true, () -> abandoned);
     start(source, write, Clock.nanos(), bulkRoom, receipt(source, write));
   }
 
@@ -225,7 +226,7 @@ public final class Feed {
 
   private Write write(Batch batch, Duration timeout) {
     throwIfRefused();
-    return new Write(traffic, batch, timeout, () -> abandoned);
+    return new Write(traffic, batch, timeout, false, () -> abandoned);
   }
 
   private Consumer<Write.Acknowledgement> receipt(Source source, Write write) {

@@ -21,6 +21,10 @@ final class Write {
   private final Traffic traffic;
   private final Batch batch;
   private final Duration timeout;
+
+  /** Whether it is of a backlog, which a store may slow by refusing it. */
+  private final boolean late;
+
   private final BooleanSupplier abandoned;
   private final List<Tally> tallies;
   private final long floorCut;
@@ -33,7 +37,8 @@ final class Write {
 
   private volatile boolean metDrill;
 
-  Write(Traffic traffic, Batch batch, Duration timeout, BooleanSupplier abandoned) {
+  Write(Traffic traffic, Batch batch, Duration timeout, boolean late, BooleanSupplier abandoned) {
+    this.late = late;
     this.traffic = traffic;
     this.batch = batch;
     this.timeout = timeout;
@@ -108,7 +113,9 @@ final class Write {
         retryAfter(1_000L * failed.retryAfterSeconds());
       }
       case Reply.Failed failed -> {
-        traffic.retried(traffic.counts(node, attemptNanos));
+        traffic.retried(
+            traffic.counts(node, attemptNanos)
+                && !(late && failed.overloaded() && failed.retryAfterSeconds() > 0));
         long pauseMillis =
             Math.min(LONGEST_PAUSE_MILLIS, 25L * (failed.overloaded() ? failures + 1 : failures));
         failures++;

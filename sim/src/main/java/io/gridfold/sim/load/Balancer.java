@@ -35,9 +35,14 @@ final class Balancer {
     targets = nodes.stream().map(node -> new Target(node, size)).toList();
   }
 
-  void write(long timeoutNanos, BiConsumer<Member, Consumer<Reply>> call, Listener listener) {
+  void write(
+      boolean late,
+      long timeoutNanos,
+      BiConsumer<Member, Consumer<Reply>> call,
+      Listener listener) {
     Target target = pick();
-    new Attempt(target, target.writes, timeoutNanos, call, listener).start();
+    new Attempt(target, late ? target.lateWrites : target.writes, timeoutNanos, call, listener)
+        .start();
   }
 
   void query(long timeoutNanos, BiConsumer<Member, Consumer<Reply>> call, Listener listener) {
@@ -49,7 +54,7 @@ final class Balancer {
   void takeAway(Member node) {
     Target target = of(node);
     target.awayUntilNanos = Long.MAX_VALUE;
-    for (Connections connections : List.of(target.writes, target.queries)) {
+    for (Connections connections : List.of(target.writes, target.lateWrites, target.queries)) {
       List.copyOf(connections.waiting).forEach(attempt -> attempt.end(Reply.SILENT));
       List.copyOf(connections.open).forEach(attempt -> attempt.end(Reply.SILENT));
     }
@@ -80,12 +85,17 @@ final class Balancer {
   private static final class Target {
     final Member node;
     final Connections writes;
+
+    /** Another sender has these, so its writes reach the node whatever the live ones do. */
+    final Connections lateWrites;
+
     final Connections queries = new Connections(QUERY_CONNECTIONS);
     long shunnedUntilNanos;
     long awayUntilNanos;
 
     Target(Member node, Size size) {
       this.node = node;
+      lateWrites = new Connections(WRITE_CONNECTIONS / size.writeWeight());
       writes = new Connections(WRITE_CONNECTIONS / size.writeWeight());
     }
   }

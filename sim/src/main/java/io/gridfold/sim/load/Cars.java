@@ -126,6 +126,7 @@ final class Cars {
 
     void send() {
       site.balancer.write(
+          late,
           late ? LATE_TIMEOUT_NANOS : LIVE_TIMEOUT_NANOS,
           (node, then) -> {
             inDoubt++;

@@ -20,13 +20,21 @@ final class Floods {
 
   private Floods() {}
 
-  /** The control has the outage alone. */
+  /**
+   * The flood's refused writes are sent again and rank before the late ones, so those need not
+   * catch up until they are through. The control has the outage alone.
+   */
   static void outageAfterAFlood(Site site, Goals goals, boolean triggered) {
     site.startUsualLoad(600).stop();
     if (triggered) {
       floodOfRows(site, 2 * FEED_LIMIT, 30);
     }
     site.feed(site.size.rowsPerSecond(), 600);
+    for (int half = 1; triggered && half <= 2; half++) {
+      Phase retries = site.run("outage amid retries " + half, 30);
+      goals.queries(retries, 0.99, 1_000);
+      goals.restEnds(retries);
+    }
     Phase outage = site.run("outage", 30);
     goals.queries(outage, 0.99, 1_000);
     goals.restEnds(outage);
