@@ -23,27 +23,30 @@ class LittleRoomTest {
   private Member small;
   private long tileBytes;
 
-  @Test
-  void aReturningNodeReplacesItsOutdatedCopy() {
-    start(3);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReturningNodeReplacesItsOutdatedCopy(boolean slabs) {
+    start(3, slabs);
     leaveBehind(10);
     small.host().disk().fill(RESERVE_BYTES + tileBytes / 2);
     returnAndKeepTheReserve();
     scene.finish();
   }
 
-  @Test
-  void aDamagedCopyMakesRoomToo() {
-    start(3);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedCopyMakesRoomToo(boolean slabs) {
+    start(3, slabs);
     small.host().disk().fill(RESERVE_BYTES + tileBytes / 2);
     small.host().disk().flipBit(segments(small).getFirst());
     scene.rig.health().await(() -> copies() == 1, "it is not repaired");
     scene.finish();
   }
 
-  @Test
-  void withRoomForBothTheOldCopyStaysUntilTheNewIsWhole() {
-    start(3);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withRoomForBothTheOldCopyStaysUntilTheNewIsWhole(boolean slabs) {
+    start(3, slabs);
     leaveBehind(10);
     small.host().disk().fill(RESERVE_BYTES + 2 * tileBytes);
     List<String> old = segments(small);
@@ -67,9 +70,10 @@ class LittleRoomTest {
     assertFalse(scene.rig.health().warns("has no room"));
   }
 
-  @Test
-  void aTileThatNoLongerFitsGoesToANodeWithRoom() {
-    start(4);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTileThatNoLongerFitsGoesToANodeWithRoom(boolean slabs) {
+    start(4, slabs);
     scene.rig.cluster().holdDown(small);
     small.host().crash();
     segments(small).forEach(small.host().disk()::loseFile);
@@ -132,10 +136,15 @@ class LittleRoomTest {
   }
 
   private void start(int nodes) {
-    scene = new Scene(1, settings(), nodes);
+    start(nodes, false);
+  }
+
+  private void start(int nodes, boolean slabs) {
+    scene = new Scene(1, slabs ? Scene.withSlabs(settings()) : settings(), nodes);
     grow(scene.rig.anyNode(), 4_000);
     small = scene.replicas().getLast();
     tileBytes = bytes(small);
+    assertEquals(slabs, segments(small).stream().anyMatch(path -> path.endsWith(".slab")));
   }
 
   private void grow(Member gateway, int readings) {

@@ -54,6 +54,14 @@ final class Scene {
     return Settings.tiny().with("tileMaxRows", 1L << 20).with("tileRowsPerSecond", 1 << 20);
   }
 
+  /** Busy tiles get slabs that are not mostly overhead, and that stay for the whole test. */
+  static Settings withSlabs(Settings settings) {
+    return settings
+        .with("binRows", 256)
+        .with("recentMillis", 3_600_000L)
+        .with("hotBytes", 16L << 20);
+  }
+
   List<Member> nodes() {
     return List.copyOf(rig.cluster().members());
   }

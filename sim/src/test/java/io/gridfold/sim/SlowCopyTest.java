@@ -25,6 +25,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tile takes longer to copy than the buffer, or the leader, waits for it. */
 class SlowCopyTest {
@@ -78,9 +79,10 @@ class SlowCopyTest {
     loseAReplicaUnderAFeed(SETTINGS.with("copyBytesPerSecond", 65_536L), 1L << 30);
   }
 
-  @Test
-  void orIfItsPeerSendsItMoreSlowlyThanItGrows() {
-    Scene scene = withSlowSenders(1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orIfItsPeerSendsItMoreSlowlyThanItGrows(boolean slabs) {
+    Scene scene = withSlowSenders(1, slabs);
     List<Member> replicas = scene.replicas();
     scene.rig.cluster().remove(replicas.getLast());
 
@@ -89,9 +91,10 @@ class SlowCopyTest {
     scene.finish();
   }
 
-  @Test
-  void aDrainEndsThoughEveryPeerIsThatSlow() {
-    Scene scene = withSlowSenders(3);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainEndsThoughEveryPeerIsThatSlow(boolean slabs) {
+    Scene scene = withSlowSenders(3, slabs);
     Member leaver = scene.replicas().getLast();
     scene.rig.insist("a drain", outcome -> scene.rig.client().drain(leaver, leaver, outcome));
     for (int i = 0; i < 70 && !scene.rig.health().shows(leaver, "drained"); i++) {
@@ -195,12 +198,13 @@ class SlowCopyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0", "1", "2"})
-  void anyNodeMayLosePowerWhileTheLastFilesAreFetched(int victim) {
-    Scene scene = loseAReplica(SETTINGS.with("copyBytesPerSecond", 32_768L), 4, 1L << 30);
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void anyNodeMayLosePowerWhileTheLastFilesAreFetched(int victim, boolean slabs) {
+    Scene scene = loseAReplica(settings(slabs).with("copyBytesPerSecond", 32_768L), 4, 1L << 30);
     var late = new ArrayList<Boolean>();
     feedWithLateRows(scene, 1, new ArrayList<>(), late, () -> late.contains(false));
     assertEquals(List.of(2, 3), healthyReplicas(scene));
+    assertEquals(slabs, scene.world.meters().count("gridfold_slab_parts_total") > 0);
     scene.nodes().get(victim).host().losePower();
     scene.finish();
     scene.write(scene.rig.anyNode(), lateReadings(scene));
@@ -244,8 +248,12 @@ class SlowCopyTest {
   }
 
   /** So many of the peers that first send a copy's bytes are slow to. */
-  private Scene withSlowSenders(int slow) {
-    var scene = new Scene(1, SETTINGS, 4);
+  private static Settings settings(boolean slabs) {
+    return slabs ? Scene.withSlabs(SETTINGS) : SETTINGS;
+  }
+
+  private Scene withSlowSenders(int slow, boolean slabs) {
+    var scene = new Scene(1, settings(slabs), 4);
     scene.write(scene.rig.anyNode(), scene.newReadings(400));
     scene.awaitTrim();
     scene

@@ -54,6 +54,20 @@ class SlowExportsTest {
     assertEquals(rows + 6, count(open()));
   }
 
+  /** Rows of one instant close no bin. */
+  @Test
+  void soTheyAreIfTheirRowsAreInAHead() {
+    world = new World(1);
+    rig = Rig.start(world, settings.with("hotBytes", 16L << 20), 1, 1);
+    node = rig.anyNode();
+    long millis = world.nowMillis();
+    for (int first = 0; first < 8_000; first += 500) {
+      write(first, 500, millis);
+    }
+    assertTrue(world.meters().last("gridfold_unsealed_bytes") < HEAP_BYTES / 50);
+    assertEquals(List.of(8_000L, BROKEN_OFF, BROKEN_OFF), lingerAtThreeCuts());
+  }
+
   @Test
   void thoseOpenedTogetherShareTheirRowsAndAllFinish() {
     long rows = writeMany();
@@ -138,15 +152,19 @@ class SlowExportsTest {
     return rows;
   }
 
-  /** The batch's marker is the last of the rows. */
   private void write(int rows) {
     rig.health().await();
+    write(0, rows, world.nowMillis());
+  }
+
+  /** The batch's marker is the last of the rows. */
+  private void write(int firstValue, int rows, long millis) {
     Batch batch =
         rig.history()
             .dataset("speed")
             .newBatch(
                 IntStream.range(1, rows)
-                    .mapToObj(i -> new Reading("car-" + i, world.nowMillis(), i, i, i))
+                    .mapToObj(i -> new Reading("car-" + i, millis, i, i, firstValue + i))
                     .toList());
     rig.insist("a write", outcome -> rig.client().write(node, batch, outcome));
     world.runFor(SECONDS);
