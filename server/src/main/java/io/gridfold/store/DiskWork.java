@@ -8,6 +8,7 @@ import io.gridfold.env.Mappable;
 import io.gridfold.hot.TileSlab;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -137,10 +138,13 @@ final class DiskWork {
         && head.untilMillis() <= kept.fromMillis()) {
       files.add(head);
     }
+    List<Mappable> spilled =
+        version.segments().files.stream().filter(folder::isSpilled).map(TileFile::body).toList();
     List<TileSlab> ended =
         version.hot().slabs().stream()
             .filter(slab -> slab.finished() && !slab.rows().bounds().overlaps(kept))
             .map(TileSlab.At::slab)
+            .filter(slab -> Collections.disjoint(slab.stored.files(), spilled))
             .toList();
     if ((files.isEmpty() && ended.isEmpty()) || sealer.durable() == null) {
       return false;

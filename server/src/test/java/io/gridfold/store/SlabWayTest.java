@@ -389,4 +389,19 @@ class SlabWayTest {
       bytes[at] ^= (byte) (turn == 0 ? 0 : 1 << turn % 8);
     }
   }
+
+  @Test
+  void aSpilledSlabThatExpiresLeavesNoFile() {
+    start(Habit.NONE, PLENTY, FOR_EVER, 1);
+    addAndSave(1);
+    for (int i = 0; i < 200; i++) {
+      rig.store.addSome(rig.cut + 1, List.of(Reading.rows(feed.next(50))));
+    }
+    rig.checkpoint();
+    rig.store.retain(Box.ALL.during(feed.nowMillis(), Box.FOREVER));
+    rig.settle();
+    rig.store.add(++rig.cut, List.of());
+    rig.checkpoint();
+    assertEquals(rig.store.durable().files().size() + 1, rig.disk.list("tile").size());
+  }
 }
