@@ -118,6 +118,15 @@ final class TileSlabs {
   void close() {
     all.forEach(closer);
     all.clear();
+    if (loading instanceof Loading last) {
+      loading = null;
+      // Its slab is closed, so it frees what was loaded.
+      var _ =
+          last.ended.thenRun(() -> {
+            last.slab.stored.finishLoad(last.load);
+            memory.endLoad();
+          });
+    }
   }
 
   /** Plans to load the latest slab's bins that are missing from a time on, if any are. */

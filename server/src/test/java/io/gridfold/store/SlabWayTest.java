@@ -89,6 +89,23 @@ class SlabWayTest {
   }
 
   @Test
+  void aTileThatClosesAmidALoadLetsOthersLoad() {
+    start(Habit.NONE, PLENTY, FOR_EVER, 1);
+    addAndSave(12);
+    rig.checkpoint();
+    reopen();
+    rig.settle();
+    rig.verify();
+    var _ = rig.store.close();
+    letTimePass();
+
+    rig.store = rig.stores.open("tile", rig.damage::add);
+    rig.verify();
+    letTimePass();
+    assertTrue(count("hot_bytes") > 0, "no tile of the node loads any more");
+  }
+
+  @Test
   void onlyLateRowsAreBuiltIntoSegmentsAndAnEndedSlabIsOneFile() {
     start(Habit.NONE, PLENTY, FOR_EVER, 1);
     addAndSave(26);
