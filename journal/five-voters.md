@@ -53,4 +53,6 @@ So the wait hardly changes, a round has one more ask, and Raft's messages double
 Most used five machines only to have nodes outside the ledger. They keep their nodes, on three or four machines.
 
 One looked like a real fault: a trial's copy of a node called the live cluster. The test's nodes had become voters, and so had a log. They were given the address of a node that had left or moved,
-which that log's older map can still have, and a folder that is given an address which it remembers counts as not moved. That is the documented rule, and it always held for members. We did not trace it further.
+which that log's older map can still have, and a folder that is given an address which it remembers counts as not moved.
+We first took that for the documented rule, and kept those nodes out of the ledger. A checker then showed the harm: when the live node restarted, the copy took its name, and the trial's writes went into the live data.
+With no leader a voter's view stays at its last snapshot. A start now reads its log to the end, and judges by that map whether it has moved.

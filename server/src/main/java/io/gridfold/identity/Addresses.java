@@ -1,11 +1,13 @@
 package io.gridfold.identity;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the network the addresses in the map, unless this node is displaced: it was given none of
@@ -17,12 +19,19 @@ final class Addresses {
   private final Context context;
   private final Contacts contacts;
   private final String own;
+  private final long loggedCut;
+
+  /** The map at the end of the folder's log, until the view has come that far. */
+  private @Nullable ClusterMap logged;
+
   private Map<NodeId, String> sighted = Map.of();
   private long offeredAt = -1;
   private boolean vouchedFor;
   private boolean displaced;
 
-  Addresses(Context context, Contacts contacts, String own) {
+  Addresses(Context context, Contacts contacts, String own, Admission.Remembered folder) {
+    logged = folder.map();
+    loggedCut = folder.cut();
     this.context = context;
     this.contacts = contacts;
     this.own = own;
@@ -64,18 +73,26 @@ final class Addresses {
   private void offer() {
     // The registration itself decides: the folder's check ends later, and changes no map.
     displaced = !vouchedFor && context.view().registeredAt() == 0 && !recognisesAny();
-    context.map().nodes().forEach(node -> offer(node.id()));
+    newest().nodes().forEach(node -> offer(node.id()));
   }
 
   private void offer(NodeId node) {
     String mapped =
-        !displaced && context.map().node(node) instanceof NodeInfo info ? info.address() : "";
+        !displaced && newest().node(node) instanceof NodeInfo info ? info.address() : "";
     context.env().network().learn(node, sighted.getOrDefault(node, mapped));
+  }
+
+  /** With no leader, a voter's view stays at its snapshot, whose nodes may have left or moved. */
+  private ClusterMap newest() {
+    if (context.view().cut() >= loggedCut) {
+      logged = null;
+    }
+    return logged == null ? context.map() : logged;
   }
 
   private boolean recognisesAny() {
     List<NodeInfo> remembered =
-        context.map().nodes().stream().filter(node -> !node.address().isEmpty()).toList();
+        newest().nodes().stream().filter(node -> !node.address().isEmpty()).toList();
     if (remembered.isEmpty()
         || remembered.stream().anyMatch(node -> contacts.has(node.address()))) {
       return true;

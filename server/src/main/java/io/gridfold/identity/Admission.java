@@ -12,6 +12,7 @@ import io.gridfold.identity.IdentityMessage.TellCluster;
 import io.gridfold.identity.IdentityMessage.ThisIs;
 import io.gridfold.identity.IdentityMessage.Whereabouts;
 import io.gridfold.identity.IdentityMessage.WhoAreYou;
+import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.ledger.LedgerMessage.Entries;
@@ -31,8 +32,9 @@ public final class Admission {
    * What a node's folder says of it.
    *
    * @param clusterId 0 if it names none
+   * @param map the one at the end of its own log, which is at {@code cut}
    */
-  public record Remembered(long clusterId, List<Start> starts) {}
+  public record Remembered(long clusterId, List<Start> starts, long cut, ClusterMap map) {}
 
   private final Context context;
   private final Contacts contacts;
@@ -62,7 +64,7 @@ public final class Admission {
     notices = new Notices(context.loop());
     cluster = new OwnCluster(context, notices, remembered.clusterId());
     name = new OwnName(context, cluster, notices, address);
-    addresses = new Addresses(context, contacts, address);
+    addresses = new Addresses(context, contacts, address, remembered);
     fence = new RaftFence(context, cluster, name, remembered.starts(), raft);
     sightings = new Sightings(context, contacts, cluster, name, addresses, fence::members);
     holders = new NameHolders(context, cluster, this::fromHolder, fence::onHolder);

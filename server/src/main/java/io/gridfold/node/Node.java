@@ -13,6 +13,7 @@ import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.StoredLedger;
 import io.gridfold.merge.MergeMessage;
 import io.gridfold.peer.PeerMessage;
 import io.gridfold.store.StoreSettings;
@@ -97,8 +98,11 @@ public final class Node {
   /** A node must know its folder's cluster and fork before it says a word to any peer. */
   private Recalled remember() {
     SetAside.carryOutOrder(env.disk());
+    var ledger = new StoredLedger(env.disk());
     return new Recalled(
-        new Admission.Remembered(readClusterId(), Start.read(env.disk())), new Stamps(env.disk()));
+        new Admission.Remembered(
+            readClusterId(), Start.read(env.disk()), ledger.cut(), ledger.map()),
+        new Stamps(env.disk()));
   }
 
   private long readClusterId() {

@@ -21,6 +21,9 @@ final class MovedOutsidersTest {
   private Member first;
   private Member second;
 
+  /** Of those two. With a fifth machine they would be voters. */
+  private List<String> machines = List.of("m0", "m1");
+
   /** They look just like the copies below, and the members cannot tell that their disks are new. */
   @ParameterizedTest
   @CsvSource({"n4, n3", "n4m, n3m"})
@@ -77,6 +80,13 @@ final class MovedOutsidersTest {
     assertNeverReachTheLiveCluster(seed("n3"), seed("n3"));
   }
 
+  @Test
+  void norAVotersCopyThatIsGivenASeedThatHasLeft() {
+    machines = List.of("m4", "m5");
+    joinThroughANodeThatLeaves();
+    assertNeverReachTheLiveCluster(seed("n3"), seed("n3"));
+  }
+
   private void assertNeverReachTheLiveCluster(Contacts ofFirst, Contacts ofSecond) {
     List<Host> live = List.copyOf(scene.world.hosts());
     var crossings = new ArrayList<String>();
@@ -116,8 +126,8 @@ final class MovedOutsidersTest {
   }
 
   private void joinThrough(Member seed) {
-    first = scene.rig.cluster().join("m0", List.of(seed.host().id()));
-    second = scene.rig.cluster().join("m1", List.of(seed.host().id()));
+    first = scene.rig.cluster().join(machines.getFirst(), List.of(seed.host().id()));
+    second = scene.rig.cluster().join(machines.getLast(), List.of(seed.host().id()));
     scene.rig.health().await();
   }
 
