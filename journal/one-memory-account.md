@@ -25,3 +25,27 @@ So a node of 4g seals at 263 MiB of tails, not 403, and its young segments are s
 The launcher asks a second JVM for the heap's size, which takes 50 ms. Doing so showed that the largest request had become 0.4% smaller than in 0.3.1, which is mended.
 
 Under a flood the live heap at 13g was 1.8 to 3.1 GiB. The account counts no builder's scratch arrays for the hot index, and no tail that only an old version holds.
+
+## What threads keep
+
+After slabs were packed, `LimitsIT` failed: with every dataset deleted, a node of 512m held 27.3 MB, where it had begun with 9.0 and may keep 16 MiB more. The first suspects were the new page readers and the array that the transport keeps for frames. A heap dump cleared both:
+
+| holder | MB |
+| --- | --- |
+| `BuildScratch`, 2 threads, with room for about 32,000 rows each | 4.9 |
+| the table of remembered totals | 3.1 |
+| `cell.Scratch`, 12 threads | 1.6 |
+| `PieceCells`, 4 threads | 1.6 |
+| the Raft log | 1.5 |
+| `SearchScratch`, 4 threads | 1.5 |
+| `ChunkScan`, 6 threads | 1.0 |
+| the array for frames | 0.25 |
+| page readers, whose copies are off the heap | 0.02 |
+
+| option | verdict |
+| --- | --- |
+| dropping the build scratch at fewer than 65,536 rows | A small node with such heads would make the arrays anew for each. Not built |
+| holding the searches' scratch softly | It is much smaller for each thread, and every search would pay for the reference. Not built |
+| **holding the build scratch softly**, like the seals' workspaces | A fold reads the reference twice. That was not timed |
+
+The three nodes' dumps then came to 20.4, 22.3 and 24.1 MB, against a limit of about 25.7. The test clears soft references at once. A node in use keeps the arrays until its heap runs short or they have long been unused.
