@@ -3,9 +3,9 @@ package io.gridfold.hot;
 import io.gridfold.cell.Arrivals;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.RowsBuilder;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.stream.IntStream;
 
 /** The whole readings of a head at one moment. Any thread may read them. */
 record HeadRows(Head.View head, SensorIds ids) {
@@ -29,37 +29,57 @@ record HeadRows(Head.View head, SensorIds ids) {
       public Rows next() {
         int count = Math.min(left, BATCH_ROWS);
         left -= count;
-        var found = new RowsBuilder(count);
-        for (; count > 0; count--) {
+        int[] found = new int[count];
+        int size = 0;
+        Columns own = head.columns();
+        for (; count > 0; count--, row++) {
           while (row == head.end(part)) {
             row = head.start(++part);
           }
-          addIfIn(box, row++, found);
+          found[size] = row;
+          size += box.contains(own.lons[row], own.lats[row], own.times[row]) ? 1 : 0;
         }
-        return found.build();
+        return gather(found, size);
       }
     };
   }
 
-  private void addIfIn(Box box, int row, RowsBuilder found) {
+  /** Ids lie all over their table. Each step has a short loop, so that its cache misses overlap. */
+  private Rows gather(int[] found, int size) {
     Columns own = head.columns();
-    if (box.contains(own.lons[row], own.lats[row], own.times[row])) {
-      add(row, found);
+    int[] starts = new int[size];
+    int[] offsets = new int[size + 1];
+    for (int i = 0; i < size; i++) {
+      int code = own.sensors[found[i]];
+      starts[i] = ids.offsets()[code];
+      offsets[i + 1] = offsets[i] + ids.offsets()[code + 1] - starts[i];
     }
-  }
-
-  private void add(int row, RowsBuilder found) {
-    Columns own = head.columns();
-    int at = ids.offsets()[own.sensors[row]];
-    found.add(
-        ids.text(),
-        at,
-        ids.offsets()[own.sensors[row] + 1] - at,
-        own.times[row],
-        own.lats[row],
-        own.lons[row],
-        own.values[row]);
-    found.tagLast(own.hasTags() ? own.tags[row] : 0);
+    byte[] text = new byte[offsets[size] + 1];
+    for (int i = 0; i < size; i++) {
+      text[offsets[i]] = ids.text()[starts[i]];
+    }
+    var rows =
+        new Rows(
+            size,
+            new long[size],
+            new int[size],
+            new int[size],
+            new long[size],
+            offsets,
+            text,
+            new char[own.hasTags() ? size : 0]);
+    for (int i = 0; i < size; i++) {
+      int row = found[i];
+      System.arraycopy(ids.text(), starts[i], text, offsets[i], offsets[i + 1] - offsets[i]);
+      rows.timeMillis()[i] = own.times[row];
+      rows.latE7()[i] = own.lats[row];
+      rows.lonE7()[i] = own.lons[row];
+      rows.valueE6()[i] = own.values[row];
+      if (own.hasTags()) {
+        rows.tags()[i] = own.tags[row];
+      }
+    }
+    return rows;
   }
 
   Box times() {
@@ -79,7 +99,7 @@ record HeadRows(Head.View head, SensorIds ids) {
     int[] chosen = arrivals.chosen();
     long[] byPart = route(rows, chosen, count);
     Columns own = head.columns();
-    var alike = new RowsBuilder(0);
+    IntStream.Builder alike = IntStream.builder();
     for (int i = 0; i < count; ) {
       int part = (int) (byPart[i] >> 32);
       // Each has a bit for six bits of a field. A shift counts modulo 64.
@@ -95,12 +115,13 @@ record HeadRows(Head.View head, SensorIds ids) {
         long time = own.times[row];
         if (((fine >>> time) & (coarse >>> (time >> 6)) & 1) != 0
             && ((places >>> own.lons[row]) & 1) != 0) {
-          add(row, alike);
+          alike.add(row);
         }
       }
     }
-    if (alike.size() > 0) {
-      arrivals.markChosenIn(alike.build(), count);
+    int[] found = alike.build().toArray();
+    if (found.length > 0) {
+      arrivals.markChosenIn(gather(found, found.length), count);
     }
   }
 
