@@ -29,6 +29,7 @@ None of the losers was built, so the reasons in the last column are arguments an
 - A lost head heals by itself, since the next checkpoint writes another. Two simulated tests that deleted a tile's files just after a write then found nothing to repair.
 - Replicas of one tile differ far more in size than they did. In the simulation's tiny sizes one had 132 kB of slabs while its peers, whose slabs had turned old, had 580 kB of segments.
 - A copy that is outrun fetches a slab twice if its peer joins it meanwhile, as it did a compacted segment.
+- A node of 512m ran out of heap in 40 s under ids of 64 bytes that never repeat. A slab that ends keeps its table until a checkpoint, and only the front's table was counted: 72 others took 108 MB. The test had read the same account.
 - `recover` saved nothing from a folder with a slab. The salvage mapped the file, which the real command's disk refuses and the tests' disks allowed.
 - Scrubbing compared a manifest's bytes with a fresh encoding. Once entries had new fields, every tile of 0.4.1 counted as damaged, on all replicas at once. It now compares contents.
 - After a load in no order, a live feed never got a slab. Each new front first took the old waiting rows, followed their times astray, and ended. Rows from before its sample are now set aside.

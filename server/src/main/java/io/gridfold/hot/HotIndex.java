@@ -262,7 +262,7 @@ public final class HotIndex {
   }
 
   private void report() {
-    long frontBytes = front == null ? 0 : front.heapBytes();
+    long frontBytes = (front == null ? 0 : front.heapBytes()) + slabs.endedIdsBytes();
     memory.report(
         this,
         new HotMemory.Use(

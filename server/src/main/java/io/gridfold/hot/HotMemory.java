@@ -24,7 +24,7 @@ public final class HotMemory {
   /**
    * What an index takes and needs.
    *
-   * @param frontBytes the part of the heap that its head and its table of sensors take
+   * @param frontBytes the part of the heap that its head and its tables of sensors take
    * @param unsavedBytes the part of the pool that only a checkpoint can make droppable
    * @param droppable the oldest bins that it could drop, if there are any
    * @param missing the next bins that it would load, if queries have lately asked for any

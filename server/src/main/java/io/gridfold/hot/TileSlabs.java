@@ -52,6 +52,21 @@ final class TileSlabs {
         .toList();
   }
 
+  /**
+   * The heap of the tables of sensors that no front has any more, and that unsaved bins still need.
+   */
+  long endedIdsBytes() {
+    long bytes = 0;
+    for (TileSlab slab : all) {
+      List<UnsavedIds.Span> spans = slab.stored.version().ids.spans();
+      for (int i = 0; i < spans.size() - (slab.finished ? 0 : 1); i++) {
+        SensorIds ids = spans.get(i).ids();
+        bytes += ids.text().length + (long) Integer.BYTES * ids.offsets().length;
+      }
+    }
+    return bytes;
+  }
+
   long sum(ToLongFunction<StoredSlab> measure) {
     long sum = 0;
     for (TileSlab slab : all) {

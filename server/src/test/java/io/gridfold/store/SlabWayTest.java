@@ -284,9 +284,8 @@ class SlabWayTest {
               .mapToObj(i -> new Reading("%064d".formatted(i), i, i % 997, i % 991, 1))
               .toList());
       rig.settle();
-      if (from % 8_000 == 0) {
-        rig.checkpoint();
-      }
+      // With no checkpoint, every id that the index has taken is still on the heap.
+      assertTrue(64 * hot().rows() <= 1 << 20, hot().rows() + " ids");
       assertTrue(((NodeStores) rig.stores).hotMemory.heapBytes() <= 1 << 20);
     }
     rig.verify();
