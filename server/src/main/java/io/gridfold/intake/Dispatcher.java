@@ -88,6 +88,9 @@ final class Dispatcher {
     /** Whether its writer has said, when last asked, that it waits for the tiles. */
     boolean held;
 
+    /** Whether it is overdue, and has stayed only because no other stream seemed quicker. */
+    boolean restless;
+
     Flight(Batch batch) {
       this.batch = batch;
     }
@@ -198,6 +201,7 @@ final class Dispatcher {
       long earliestCut = flight.deliveries.earliestCut(appended.batch(), cut);
       context.feed().await(cut, writer, () -> listener.onCommitted(flight.batch, cut, earliestCut));
     } else if (flight.recalled) {
+      onTurnedAway(appended.stream());
       denyIfNowhere(flight);
     } else if (present) {
       rest(flight, appended.stream());
@@ -225,8 +229,17 @@ final class Dispatcher {
   private void rest(Flight flight, int stream) {
     flight.stream = null;
     if (context.map().isOpen(stream)) {
-      // Its writer is full, and the others may be too.
       flight.restNanos = Math.max(LULL_NANOS, 2 * flight.restNanos);
+    }
+    onTurnedAway(stream);
+  }
+
+  /**
+   * An open stream's writer is full if it refuses a batch, or still has no credit for one that is
+   * recalled. The others may be too.
+   */
+  private void onTurnedAway(int stream) {
+    if (context.map().isOpen(stream)) {
       waryUntilNanos = context.nowNanos() + WARY_NANOS;
       fullUntilNanos = waryUntilNanos;
     }
@@ -251,6 +264,7 @@ final class Dispatcher {
     StreamInfo stream = prefixes(flight).choose(flight.lastStream);
     flight.lastStream = stream;
     flight.stream = stream;
+    flight.restless = false;
     flight.sentAtNanos = context.nowNanos();
     flight.probedAtNanos = flight.sentAtNanos;
     if (stream != null) {
@@ -349,7 +363,8 @@ final class Dispatcher {
     if (!context.map().isOpen(stream.id())
         || isWorthLeaving(stream.writer(), waitedNanos, slownessNanos)) {
       reassign(flight);
-    } else if (isOvertaken(flight, stream, slownessNanos)) {
+    } else if (isOvertaken(flight, stream, slownessNanos)
+        || (flight.restless && isStuck(flight, stream, waitedNanos))) {
       prefixes(flight).onSlow(stream);
       reassign(flight);
     } else if (waitedNanos > flight.timeoutNanos + 2 * slownessNanos) {
@@ -359,6 +374,8 @@ final class Dispatcher {
         prefixes(flight).onSlow(stream);
         reassign(flight);
       } else {
+        // Its next time-out would leave no time for a second try, so every sweep looks again.
+        flight.restless = mayLeave(flight);
         // Another prefix would only add to the load, but the batch may have been lost on its way.
         askCredit(flight, stream);
       }
@@ -386,13 +403,14 @@ final class Dispatcher {
         && last.sentAtNanos - flight.sentAtNanos > LULL_NANOS + slownessNanos + 2 * last.tookNanos;
   }
 
-  /**
-   * Whether the batch has waited long, not because of the tiles, and its stream has stood still or
-   * may be slow alone.
-   */
+  /** Whether the batch has waited long, and not because of the tiles. */
+  private static boolean mayLeave(Flight flight) {
+    return flight.timeoutNanos > TIMEOUT_NANOS && !flight.held;
+  }
+
+  /** Whether the batch may leave, and its stream has stood still or may be slow alone. */
   private boolean isStuck(Flight flight, StreamInfo stream, long waitedNanos) {
-    return flight.timeoutNanos > TIMEOUT_NANOS
-        && !flight.held
+    return mayLeave(flight)
         && (context.cuts().progress(stream.id()).length() == flight.lengthAtSend
             || othersMayBeQuick(flight, stream, waitedNanos));
   }
