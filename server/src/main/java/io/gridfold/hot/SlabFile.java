@@ -52,6 +52,7 @@ public final class SlabFile implements Mappable {
   private static final class Mapped {
     final Pages pages;
     final Space space;
+    volatile boolean usedLately;
     volatile SoftReference<@Nullable Slab> slab = new SoftReference<>(null);
 
     Mapped(Pages pages) {
@@ -146,6 +147,16 @@ public final class SlabFile implements Mappable {
     kept = new Mapped(pages);
   }
 
+  /** Lets go of its directory, unless that has been used since the last call. */
+  void age() {
+    if (mapped instanceof Mapped file) {
+      if (!file.usedLately) {
+        file.slab.clear();
+      }
+      file.usedLately = false;
+    }
+  }
+
   Space space() {
     return mapped().space;
   }
@@ -153,6 +164,9 @@ public final class SlabFile implements Mappable {
   /** Its bins, to be searched with what is remembered of its slab. */
   Slab slab(Slab.Kind kind) {
     Mapped file = mapped();
+    if (!file.usedLately) {
+      file.usedLately = true;
+    }
     Slab slab = file.slab.get();
     if (slab == null) {
       int bytes = SlabDirectory.byteSize(outline.depth(), outline.endBin() - outline.firstBin());

@@ -231,8 +231,9 @@ public final class StoredSlab {
     return residents.size() > 1 ? residents.get(1).firstBin() : endBin();
   }
 
-  /** Forgets what searches have noted, which takes heap, unless some bins are in memory. */
+  /** Call it now and then. It frees the heap that reading its files has taken. */
   void forgetTotals() {
+    files.list.forEach(SlabFile::age);
     if (residents.isEmpty()) {
       kind = kind.forgetting(savedBoxes);
     }
