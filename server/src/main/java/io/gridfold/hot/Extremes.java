@@ -15,6 +15,9 @@ final class Extremes {
 
   private static final int CELL_WORDS = MOST_GROUPS + HotShape.MOST_SLAB_BINS;
 
+  /** The size of each in a block: 2, 4 or 8. The least number of that size means no row. */
+  final long bytes;
+
   private final int cells;
   private final long[] ofCells;
 
@@ -24,7 +27,11 @@ final class Extremes {
   /** For each group a block with, for each cell and side, its leaves. */
   private final long[] byLeaf = new long[MOST_GROUPS];
 
-  Extremes(int cells) {
+  Extremes(int cells, ValueCode code) {
+    bytes =
+        code.width() <= Short.SIZE - 2
+            ? Short.BYTES
+            : code.width() <= Integer.SIZE - 2 ? Integer.BYTES : Long.BYTES;
     this.cells = cells;
     ofCells = new long[Tally.SIDES * cells];
     Arrays.fill(ofCells, Long.MIN_VALUE);
@@ -38,11 +45,11 @@ final class Extremes {
   /** Gives addresses to the blocks that a bin needs, unless they have some. */
   void place(int bin, Allocator owner) {
     if (byTime == 0) {
-      byTime = owner.allocate((long) Long.BYTES * CELL_WORDS * Tally.SIDES * cells).address();
+      byTime = owner.allocate(bytes * CELL_WORDS * Tally.SIDES * cells).address();
     }
     if (byLeaf[bin >> GROUP_BITS] == 0) {
       byLeaf[bin >> GROUP_BITS] =
-          owner.allocate((long) Long.BYTES * Slab.CELL_LEAVES * Tally.SIDES * cells).address();
+          owner.allocate(bytes * Slab.CELL_LEAVES * Tally.SIDES * cells).address();
     }
   }
 
@@ -55,7 +62,7 @@ final class Extremes {
   }
 
   long groupAt(int cell, int side, int group) {
-    return byTime + (long) Long.BYTES * (CELL_WORDS * (Tally.SIDES * cell + side) + group);
+    return byTime + bytes * (CELL_WORDS * (Tally.SIDES * cell + side) + group);
   }
 
   long binAt(int cell, int side, int bin) {
@@ -64,7 +71,7 @@ final class Extremes {
 
   /** Where the first of a cell's leaves is. The others follow. */
   long leavesAt(int cell, int side, int group) {
-    return byLeaf[group] + (long) Long.BYTES * Slab.CELL_LEAVES * (Tally.SIDES * cell + side);
+    return byLeaf[group] + bytes * Slab.CELL_LEAVES * (Tally.SIDES * cell + side);
   }
 
   /** Notes the best of each of a cell's leaves in the next bin. */
@@ -75,14 +82,30 @@ final class Extremes {
     long best = Long.MIN_VALUE;
     for (int leaf = 0; leaf < Slab.CELL_LEAVES; leaf++) {
       best = Math.max(best, leaves[leaf]);
-      raise(at + (long) Long.BYTES * leaf, first, leaves[leaf]);
+      raise(at + bytes * leaf, first, leaves[leaf]);
     }
-    Memory.putLong(binAt(cell, side, bin), best);
+    raise(binAt(cell, side, bin), true, best);
     raise(groupAt(cell, side, group), first, best);
     ofCells[Tally.SIDES * cell + side] = Math.max(ofCell(cell, side), best);
   }
 
-  private static void raise(long address, boolean first, long best) {
-    Memory.putLong(address, first ? best : Math.max(Memory.getLong(address), best));
+  /** The one at an address in memory. */
+  long get(long address) {
+    if (bytes == Long.BYTES) {
+      return Memory.getLong(address);
+    }
+    long found = bytes == Short.BYTES ? Memory.getShort(address) : Memory.getInt(address);
+    return found == -1L << (Byte.SIZE * bytes - 1) ? Long.MIN_VALUE : found;
+  }
+
+  private void raise(long address, boolean first, long best) {
+    long raised = first ? best : Math.max(get(address), best);
+    if (bytes == Short.BYTES) {
+      Memory.putShort(address, (short) Math.max(Short.MIN_VALUE, raised));
+    } else if (bytes == Integer.BYTES) {
+      Memory.putInt(address, (int) Math.max(Integer.MIN_VALUE, raised));
+    } else {
+      Memory.putLong(address, raised);
+    }
   }
 }

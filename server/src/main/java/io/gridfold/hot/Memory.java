@@ -15,6 +15,8 @@ final class Memory {
   static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
   static final int LINE_BYTES = 64;
 
+  private static final ValueLayout.OfShort SHORT =
+      ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ORDER);
   private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ORDER);
   private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ORDER);
 
@@ -24,12 +26,20 @@ final class Memory {
     return (bytes + LINE_BYTES - 1) & -LINE_BYTES;
   }
 
+  static short getShort(long address) {
+    return ALL.get(SHORT, address);
+  }
+
   static int getInt(long address) {
     return ALL.get(INT, address);
   }
 
   static long getLong(long address) {
     return ALL.get(LONG, address);
+  }
+
+  static void putShort(long address, short number) {
+    ALL.set(SHORT, address, number);
   }
 
   static void putInt(long address, int number) {

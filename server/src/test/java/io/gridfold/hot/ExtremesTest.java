@@ -8,7 +8,7 @@ class ExtremesTest {
   @Test
   void aBinThatIsTriedAgainTakesNoMoreBlocks() {
     var blocks = new Blocks(new Readers(new BlockPool(32 << 20)));
-    var extremes = new Extremes(4);
+    var extremes = new Extremes(4, ValueCode.PLAIN);
     for (int bin = 0; bin <= Extremes.GROUP_BINS; bin++) {
       extremes.allocate(bin, blocks);
       long bytes = blocks.bytes();
