@@ -1,16 +1,15 @@
 package io.gridfold.hot;
 
+import java.util.Arrays;
+
 /**
  * Numbers an open slab's sensors as its part files first name them. So a part holds only the ids
  * that it uses and that no earlier part has, and the ids of a cell's sensors lie together. One
  * thread uses it at a time.
  */
 final class PartNumbering {
-  /** For each code of the {@link UnsavedIds}, one more than its code in the files, or 0. */
+  /** For each code of the {@link SensorIds}, one more than its code in the files, or 0. */
   private volatile int[] inFiles = {};
-
-  /** The code of the first of those. */
-  private int firstCode;
 
   /** Any thread may call it. */
   long bytes() {
@@ -18,25 +17,23 @@ final class PartNumbering {
   }
 
   /** Begins the part after those that have so many ids, and forgets any later one that failed. */
-  SlabDraft.Numbering begin(UnsavedIds ids, int savedCodes, long hashBefore) {
-    int[] known = new int[ids.size()];
-    int gone = ids.firstCode() - firstCode;
-    for (int i = 0; i < Math.min(known.length, inFiles.length - gone); i++) {
-      known[i] = inFiles[gone + i] > savedCodes ? 0 : inFiles[gone + i];
+  SlabDraft.Numbering begin(int sensors, int savedCodes, long hashBefore) {
+    int[] known = Arrays.copyOf(inFiles, Math.max(inFiles.length, sensors));
+    for (int i = 0; i < known.length; i++) {
+      known[i] = known[i] > savedCodes ? 0 : known[i];
     }
-    firstCode = ids.firstCode();
     inFiles = known;
-    int[] added = new int[known.length];
+    int[] added = new int[known.length - savedCodes];
     return new SlabDraft.Numbering() {
       private int end = savedCodes;
 
       @Override
       public int inFile(int code) {
-        if (known[~code - firstCode] == 0) {
+        if (known[~code] == 0) {
           added[end - savedCodes] = code;
-          known[~code - firstCode] = ++end;
+          known[~code] = ++end;
         }
-        return known[~code - firstCode] - 1;
+        return known[~code] - 1;
       }
 
       @Override

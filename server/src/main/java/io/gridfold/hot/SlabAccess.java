@@ -80,7 +80,7 @@ final class SlabAccess implements AutoCloseable {
 
   /**
    * Gives the sensors of a range of a cell's rows, which lie from a bin to {@link #endOfWholeRows}.
-   * A code is one of the files, or else the complement of one of the {@link UnsavedIds}.
+   * A code is one of the files, or else the complement of one of the {@link SensorIds}.
    */
   void readCodes(int bin, int cell, int from, int until, int[] into, int at) {
     int index = fileOf(bin);
@@ -102,7 +102,10 @@ final class SlabAccess implements AutoCloseable {
   /** Copies the id of such a code, and returns its length. */
   int readId(int code, byte[] into, int at) {
     if (code < 0) {
-      return version.ids.read(~code, into, at);
+      int from = version.ids.offsets()[~code];
+      int length = version.ids.offsets()[~code + 1] - from;
+      System.arraycopy(version.ids.text(), from, into, at, length);
+      return length;
     }
     for (int index = 0; index < files.size(); index++) {
       FileSensors sensors = files.get(index).outline.sensors();

@@ -55,7 +55,7 @@ public final class SlabVersion {
   final StoredSlab stored;
   final int firstBin;
   final int endBin;
-  final UnsavedIds ids;
+  final SensorIds ids;
   private final SlabFiles files;
   private final long slabMillis;
   private final int binBits;
@@ -64,13 +64,13 @@ public final class SlabVersion {
 
   /** {@code rowsEver} counts the rows that have been trimmed too, as {@link SlabFiles} does. */
   SlabVersion(
-      StoredSlab stored, SlabFiles files, int endBin, int rowsEver, Extent place, UnsavedIds ids) {
+      StoredSlab stored, SlabFiles files, int endBin, int rowsEver, Extent place, SensorIds ids) {
     this.stored = stored;
     this.files = files;
     this.endBin = endBin;
     this.rowsEver = rowsEver;
     this.place = place;
-    this.ids = ids.from(files.endBin());
+    this.ids = files.endBin() < endBin ? ids : SensorIds.NONE;
     firstBin = Math.min(endBin, files.firstBin());
     slabMillis = stored.kind().fromMillis();
     binBits = stored.kind().binBits();
@@ -112,7 +112,7 @@ public final class SlabVersion {
   /** About how long the text of those sensors is. */
   public long sensorBytes() {
     return files.list.stream().mapToLong(file -> file.outline.sensors().idBytes()).sum()
-        + ids.textBytes();
+        + ids.offsets()[ids.size()];
   }
 
   /** Keeps it whole for a long read, whatever becomes of its slab, or throws if it is too late. */
@@ -154,7 +154,7 @@ public final class SlabVersion {
             SlabDraft.write(
                 now,
                 saved.endBin(),
-                stored.numbering().begin(now.ids, saved.endCode(), saved.idsHash()),
+                stored.numbering().begin(ids.size(), saved.endCode(), saved.idsHash()),
                 out);
   }
 
@@ -164,7 +164,7 @@ public final class SlabVersion {
    */
   public SlabFile.Draft joined(long fromMillis) {
     SlabFiles saved = stored.saved();
-    var all = new SlabVersion(stored, saved, saved.endBin(), rowsEver, place, UnsavedIds.NONE);
+    var all = new SlabVersion(stored, saved, saved.endBin(), rowsEver, place, SensorIds.NONE);
     int first = Math.min(all.binAt(fromMillis), all.endBin - 1);
     return out -> SlabDraft.write(all, first, new SameCodes(saved.endCode(), saved.idsHash()), out);
   }

@@ -57,9 +57,6 @@ public final class StoredSlab {
 
   private volatile SlabVersion version;
 
-  /** About where the codes end whose ids are in files. */
-  private volatile long savedIds;
-
   /** Set once it is closed. */
   private volatile @Nullable Supplier<? extends RuntimeException> tooLate;
 
@@ -71,7 +68,7 @@ public final class StoredSlab {
     kind = writer.slab().kind;
     savedBoxes = kind.caches().boxes().boxes();
     files = new SlabFiles(List.of());
-    version = new SlabVersion(this, files, 0, 0, writer.slab().extent(), UnsavedIds.NONE);
+    version = new SlabVersion(this, files, 0, 0, writer.slab().extent(), SensorIds.NONE);
     residents.add(writer.resident);
     publish();
   }
@@ -89,8 +86,7 @@ public final class StoredSlab {
     SlabOutline last = files.list.getLast().outline;
     kind = new Slab.Kind(last.slabMillis(), last.binBits(), last.code(), savedBoxes, last.endBin());
     version =
-        new SlabVersion(
-            this, files, last.endBin(), files.rowsEver(), last.place(), UnsavedIds.NONE);
+        new SlabVersion(this, files, last.endBin(), files.rowsEver(), last.place(), SensorIds.NONE);
   }
 
   /** A slab that belongs to no index, and is never in memory. */
@@ -103,23 +99,10 @@ public final class StoredSlab {
     if (writer instanceof SlabWriter open && open.bins() > version.endBin) {
       Extent place = open.slab().extent();
       synchronized (this) {
-        version =
-            new SlabVersion(
-                this,
-                files,
-                open.bins(),
-                open.rows(),
-                place,
-                version.ids.with(new UnsavedIds.Span(open.sensors.firstCode, ids, open.bins())));
+        version = new SlabVersion(this, files, open.bins(), open.rows(), place, ids);
       }
     }
     return version;
-  }
-
-  /** Takes the last state of a table of ids. The next bins' rows have the codes of a new one. */
-  void endIds(SensorIds last) {
-    var _ = version(last);
-    Objects.requireNonNull(unsavedSensors).firstCode += last.size();
   }
 
   /** The bins of the last version that its owner has made, with the present files. */
@@ -144,9 +127,9 @@ public final class StoredSlab {
       return 0;
     }
     long rows = Math.max(0, now.rows() - now.filesNow().stream().mapToInt(SlabFile::rows).sum());
-    long newIds = Math.clamp(now.ids.endCode() - savedIds, 0, now.ids.size());
+    long newIds = Math.max(0, now.ids.size() - files.endCode());
     return rows * (OTHER_BITS_A_ROW + 2L * kind.code().width()) / Byte.SIZE
-        + newIds * now.ids.textBytes() / Math.max(1, now.ids.size());
+        + newIds * now.ids.offsets()[now.ids.size()] / Math.max(1, now.ids.size());
   }
 
   /** Takes the file of a version's {@link SlabVersion#unsaved} bins, which will stay. */
@@ -157,7 +140,6 @@ public final class StoredSlab {
       }
     }
     files = files.with(part);
-    savedIds = Math.max(savedIds, version.ids.endCode());
     version = version.refreshed();
     Objects.requireNonNull(unsavedSensors).drop(0, files.endBin());
   }

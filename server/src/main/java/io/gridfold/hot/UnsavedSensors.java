@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * reads within a {@link Readers} epoch.
  */
 final class UnsavedSensors {
-  /** What is added to the codes of the next bin's rows. Only the slab's owner uses it. */
-  int firstCode;
-
   private final Blocks owner;
   private final @Nullable Block[] blocks;
   private final long[] addresses;

@@ -114,11 +114,6 @@ final class SlabRig {
     return stored.version(ids());
   }
 
-  void changeIds() {
-    stored.endIds(ids());
-    codes.clear();
-  }
-
   private SensorIds ids() {
     var text = new ByteArrayOutputStream();
     int[] offsets = new int[codes.size() + 1];

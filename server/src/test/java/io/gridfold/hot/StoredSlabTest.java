@@ -83,7 +83,6 @@ class StoredSlabTest {
           rig.join(0);
         }
       }
-      case 7 -> rig.changeIds();
       default -> {}
     }
   }
