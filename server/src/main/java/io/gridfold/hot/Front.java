@@ -178,7 +178,7 @@ final class Front {
               ? beginSlab(settledMillis, scratch)
               : close(open, settledMillis, scratch));
     } catch (BlockPool.FullException _) {
-      if (memory.pool.isNearlyFull()) {
+      if (memory.pool.isNearlyFull() || open == null || open.writer.bins() <= Extremes.GROUP_BINS) {
         memory.onNoRoom();
       } else {
         // A block this large would cost every tile its old bins. A new slab's blocks are small.
