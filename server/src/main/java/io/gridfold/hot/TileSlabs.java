@@ -58,9 +58,8 @@ final class TileSlabs {
   long endedIdsBytes() {
     long bytes = 0;
     for (TileSlab slab : all) {
-      List<UnsavedIds.Span> spans = slab.stored.version().ids.spans();
-      for (int i = 0; i < spans.size() - (slab.finished ? 0 : 1); i++) {
-        SensorIds ids = spans.get(i).ids();
+      SensorIds ids = slab.stored.version().ids;
+      if (slab.finished && ids.size() > 0) {
         bytes += ids.text().length + (long) Integer.BYTES * ids.offsets().length;
       }
     }
