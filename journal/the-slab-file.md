@@ -67,7 +67,18 @@ Searches in memory now pass one branch at each read. `StoreBench` with one tile 
   is mapped, so such a read can never give an answer.
 - A cell that had its first tags in a later part broke the join. The one check against brute force found that, with tags that come and go.
 
+## After the store began to use it
+
+**Busy tiles write a part every 8 to 15 s, and not every 30.** At 4 x, parts of 11 s took 12.04 bytes a row, and half of their fixed cost was extremes of eight bytes. Those are now as narrow as the values allow. Such parts
+then take 11.08, a joined file 8.87 and memory 8.02. With half a slab in parts, 21 minutes work out at 9.3. The tables above are from before this step.
+
+That changed which holes a small test's pool had, and showed a fault. A block that found no hole ended its slab, unless the pool was nearly full. So each new slab ended after five or six bins, for ever,
+and no old bin was dropped. Now a slab in its first group of bins has old ones dropped. Doing so for a slab's whole first quarter made a third as many slabs in another test, but at times halved what a second replica kept in memory.
+The first two guesses at the cause were wrong: that the test's rows now fitted, and that the next change was to blame.
+
+**A new table of ids within one slab** (f7314e70) was built for ids that never repeat, and taken out again. It made one slab of a test's four. But regrouping needs heap for each id of a slab, and with a limit for that it made three.
+
 ## Left to try
 
-Extremes take eight bytes whatever the values. Two would save about 0.1 byte a row in memory at 4 x, and 0.4 in parts, and would be a new format.
-A search from a file spends a third of its time copying pages.
+- In a cluster that was loading 4 x in bulk, seeking repeats took 7% of the CPU, mostly in unpacking sensors. A few bits of each row's hash, or shorter blocks, would trade bytes for that.
+- A search from a file spends a third of its time copying pages, and one over many parts costs three or four times one over a joined file.
