@@ -1,6 +1,6 @@
 # A late feed, straight after a flood, makes queries take seconds
 
-**Found by** [the load drills](../the-load-drills-on-0.4.1.md). **It is [fixed in the simulation](#the-fix), and has not been run again on real nodes.** `known-issues/outage-after-a-flood.py` has the run.
+**Found by** [the load drills](../the-load-drills-on-0.4.1.md). **It is [much milder in the simulation](#without-the-lanes), but not fixed,** and has not been run again on real nodes. `known-issues/outage-after-a-flood.py` has the run.
 
 ## Every run
 
@@ -37,7 +37,7 @@ a tile had 92 slabs, lost all but its last minute, and did not end its index. Th
 
 Runs vary from no miss to thousands, so either needs many runs at full size before it can be trusted.
 
-## The fix
+## Without the lanes
 
 The lanes are gone, which ends the first three causes. Late rows [are merged by time, and late writes give way to queries](../side-runs.md). The queries' p99 in the simulation, in ms:
 
@@ -49,7 +49,7 @@ The lanes are gone, which ends the first three causes. Late rows [are merged by 
 | a look at a filter has a price of its own | | 2,278 |
 | a segment's slab has its measured price | at most 634 in any 5 s | 286 |
 
-**The last two steps changed the simulation, and not the product.** Without them the scenario misses its goal of 1,000. `LateBench` measured the prices:
+**The last two steps changed the simulation, and not the product.** `LateBench` measured the prices:
 
 | ns | was | measured | is |
 | --- | --- | --- | --- |
@@ -61,3 +61,13 @@ At that price `new-tiles-on-small-nodes` passed too, though small nodes have bec
 
 The scenario was wrong in two ways. Its late writes failed by waiting 10 s for one of the client's own connections, which the flood's retries held; they now have their own.
 And it asked them to catch up while 45 million refused rows of the flood, which rank higher, were still being sent again. That goal now begins a minute later. The other goals hold for all 90 s, in place of 30.
+
+**It was closed too early.** With the store's other changes of that day, seed 1 had a p99 of 1,019 ms, for a goal of 1,000. Queries are slow only while the flood's retries last, which count as live. Afterwards their p99 is under 100.
+
+| tried, and not kept | worst p99 of 30 s | seeds that missed |
+| --- | --- | --- |
+| nothing | 1,019 | 1 of 2 |
+| writes are late after one minute | 1,510 | 1 of 2 |
+| the pace's floor is 4 pages a second, not 16 | 953 | 0 of 3, which is too near to be more than chance |
+
+What is left belongs to `floods-slow-queries`.
