@@ -70,4 +70,4 @@ And it asked them to catch up while 45 million refused rows of the flood, which 
 | writes are late after one minute | 1,510 | 1 of 2 |
 | the pace's floor is 4 pages a second, not 16 | 953 | 0 of 3, which is too near to be more than chance |
 
-What is left belongs to `floods-slow-queries`.
+What is left belongs to `floods-slow-queries`. So the scenario now has that goal, 200 ms, amid the retries. At 1,000 it passed or failed with any change of timing.

@@ -32,7 +32,7 @@ final class Floods {
     site.feed(site.size.rowsPerSecond(), 600);
     for (int half = 1; triggered && half <= 2; half++) {
       Phase retries = site.run("outage amid retries " + half, 30);
-      goals.queries(retries, 0.99, 1_000);
+      goals.queries(retries, 0.99, QUICK_MILLIS);
       goals.restEnds(retries);
     }
     Phase outage = site.run("outage", 30);
