@@ -63,8 +63,10 @@ final class MovedOutsidersTest {
     assertNeverReachTheLiveCluster(seed("n4m"), seed("n3m"));
   }
 
-  @Test
-  void norDoesOneThatIsGivenTheAddressFromWhichItsSeedHasMoved() {
+  @ParameterizedTest
+  @CsvSource({"m0, m1", "m4, m5"})
+  void norDoesOneThatIsGivenTheAddressFromWhichItsSeedHasMoved(String one, String other) {
+    machines = List.of(one, other);
     Member seed = scene.rig.cluster().join("m3", List.of(new NodeId("n0")));
     joinThrough(seed);
     scene.rig.cluster().remove(seed);
