@@ -19,7 +19,7 @@ The lesson: when a change turns a test's nodes into another kind, keep the old c
 
 | edit | verdict |
 | --- | --- |
-| Slabs were turned off in the tests of slow copies, tight disks and slow exports | Looser, but we found no fault behind it. With slabs on, 13 cases failed. Eight failed only with bins of 4 rows, whose files are mostly overhead, and pass with bins of 256. They now run both ways. The other five need rows in tails, and a new case has them in a head |
+| Slabs were turned off in the tests of slow copies, tight disks and slow exports | Looser, but we found no fault behind it. With slabs on, 13 cases failed. Eight failed only with bins of 4 rows, whose files are mostly overhead, and pass with bins of 256. They now run both ways. One more, which compares names of files, fails only with bins of 256, as the files are rearranged meanwhile, and stays without slabs. The other five need rows in tails, and a new case has them in a head |
 | `HotIndexTest`: amid disorder a search may scan a third of its rows, not a twentieth | Looser, for a real loss of speed: late rows are in side runs, and no longer in lanes |
 | The expected miss after two floods is now one of live writes, not of queries | An open bug got worse with the new store. The README's row now says so |
 | The simulation's prices fell for starts, cold searches, the ledger's bytes, filters and side runs | Looser for every scenario of load. `manyColdNodesRefuseNothing` and `oneFaultGoesUnnoticed` then passed, which does not show a fix. Their scripts on real nodes stay open |
