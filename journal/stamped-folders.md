@@ -54,6 +54,13 @@ of that name has registered a stamp of its own since. That takes most voters' di
 **Tests.** `StampsTest` ends a start at each of its disk calls in turn, by a crash and by a power loss: on a lone node, on all of three at once, and while parts or a whole folder are being set aside.
 `OldFoldersIT` opens a cluster that the real 0.4.1 wrote, and `upgraded-founder-splices-histories` mixes its parts with upgraded ones.
 
+## A sound copy that is set aside
+
+This is open. Seed 39 of `NamesakeTest` met it once the timing of cuts had changed. A tile was saved on n2 and n3 while n1 was cut off, and the buffer was trimmed. A twin with another folder then took the name n2.
+When the first n2 got its name back, its check set the tile aside, so only n3 had a copy that counts. Nothing was deleted, but the audit rightly asks for two.
+
+By reading the code, the folder lacked the registered stamp, and its note of the chain was older than the tile's checkpoint. The cure would be for each checkpoint to carry its own proof, such as the chain's writer at its cut.
+
 ## Recovering a fork of an earlier release
 
 Folders of 0.4.0 have no chain, so a folder that missed a deletion looks exactly like one of a fork that never made it. `recover` applied the deletion to both and exited with 0, which a checker showed on two real forks.

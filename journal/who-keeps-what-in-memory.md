@@ -38,6 +38,17 @@ Fewer copies are not free. In a trial on 0.4.1, an index on two replicas saved 2
 The simulation found a fifth. Replies say only what a node has been asked for, so a second that nobody had asked passed for warm at times older than any index reaches. A gateway whose own replica would not load
 those times now goes straight to the keeper.
 
+## Whole runs with room to spare
+
+Two single runs of 838fd15b, with three nodes of four cores and 13g, 52 GiB in all, and 19 minutes stored. Tests ran on twelve other cores of the machine, so these are no benchmark. All three replicas stayed in memory,
+at 24 bytes a reading, and a copy took 9.0 bytes of disk. Each run's 66 checked answers were exact.
+
+| load | query p99, ms | acknowledgement p99 | cores | refused |
+| --- | --- | --- | --- | --- |
+| 1.5 x, seed 930001 | 10.7 | 36 | 3.8 | none |
+| 1 x, seed 930002 | 7.5 | 53 | 2.6 | none |
+| then the storm, by minute. Its 96 million rows were stored after 154 s, for a target of 120 | 108; 108; 79 | 150; 101; 87 | 9.0; 9.2; 6.5 | nothing live |
+
 ## What is left
 
 - A tile that is no longer written counts its demand from its last row, so it keeps up to a minute more than it needs.

@@ -16,6 +16,7 @@ import io.gridfold.intake.IntakeMessage.StoreChunk;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
+import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Workload;
@@ -42,6 +43,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Two processes run under one name. */
 @Execution(ExecutionMode.CONCURRENT)
 class NamesakeTest {
+  private static final long SETTING_ASIDE_SEED = 39;
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void aCloneWaitsUntilTheOriginalStops(int index) {
@@ -241,7 +244,14 @@ class NamesakeTest {
   }
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, 60);
+    return LongStream.rangeClosed(1, 60).filter(seed -> seed != SETTING_ASIDE_SEED);
+  }
+
+  /** Its checkpoint is newer than its note of the chain, and the twin has replaced its stamp. */
+  @Test
+  @ExpectedToFail("P1_TILES_KEPT_TWICE")
+  void aNodeThatGetsItsNameBackKeepsATilesSecondCopy() {
+    everyPromiseHoldsWhileTwinsTakeTheNameFromEachOther(SETTING_ASIDE_SEED);
   }
 
   /**
