@@ -72,6 +72,8 @@ Seeds 1, 2 and 13 never began: two had no build, and one was refused `hot-bytes=
 | 31 | 838fd15b | 3, tiny, wild: power, damage, old disks | 2,147 | 4,057 | 154 | 585 | 1,633 | held; slow |
 | 32 | 838fd15b | 3, default: upgrade | 2,162 | 2,913 | 60 | 483 | 62 | held; slow |
 | 33 | 838fd15b | 5, little memory, wild: two at once, the trap, a full disk | 1,616 | 2,952 | 48 | 456 | 158 | held |
+| 35 | 838fd15b | 1, wild, power: small log files | 1,799 | 3,290 | 161 | 484 | 365 | held |
+| 36 | 838fd15b | 4 to 6: joins and drains with faults | 1,218 | 1,960 | 45 | 334 | 198 | held |
 
 In the run of nine minutes, the tiles' files stayed at 12 to 24 MB after the first minute, the open files at about 134, and the process grew from 579 MB after one minute to 603 MB of its 805.
 
@@ -81,6 +83,7 @@ In the run of nine minutes, the tiles' files stayed at 12 to 24 MB after the fir
 | --- | --- | --- | --- |
 | 45d24c34 | damage: 35 cases, 0 with `recover` |  | held |
 | 201ef04f | damage: 22 cases, 22 with `recover` |  | held |
+| 838fd15b | damage: 11 cases, 11 with `recover` |  | held |
 | before landing | shapes, 2g: 11 feeds, `checkpoint=1s`, `hot-bytes=8m` |  | answers held; **find 2**, at which the script ended |
 | d283f999 | shapes, 900m: 61 feeds, `checkpoint=300ms`, `bin-rows=256`, `hot-bytes=6m` | 14,384 | answers held; **find 2** |
 | d283f999 | shapes, 4g: 13 feeds | 3,394 | answers held; **find 2** |
@@ -105,6 +108,15 @@ In the run of nine minutes, the tiles' files stayed at 12 to 24 MB after the fir
 | 4ea5d248 | flood, 512m: 4 × 2,000,000 rows, 300,000 ids of up to 8 bytes | 129 | held |
 | 49d989fd | flood, 512m: 3 × 1,500,000 rows, new ids of up to 64 bytes | 128 | held |
 | 49d989fd | flood, 512m: 3 × 1,500,000 rows, 100,000 ids of up to 38 bytes | 128 | held |
+| 838fd15b | flood, 512m: 3 × 1,500,000 rows, new ids of up to 64 bytes, beside slow exports | 139 | held |
+| 838fd15b | flood, 13g: 1 × 25,000,000 rows, 700,000 ids of up to 8 bytes | 120 | held |
+| 838fd15b | flood, 512m: 6 × 1,500,000 rows, 50,000 ids of up to 8 bytes, beside slow exports | 159 | held; some 429s |
+| 838fd15b | flood, 512m: 6 × 1,500,000 rows, 50,000 ids of up to 8 bytes, beside slow exports | 159 | held; some 429s |
+| 838fd15b | flood, 512m: 6 × 1,500,000 rows, 50,000 ids of up to 8 bytes | 151 | held |
+| 0.4.1 | flood, 512m: 6 × 1,500,000 rows, 50,000 ids of up to 8 bytes, beside slow exports | 159 | held; some 429s |
+
+Beside up to 30 slow exports, some requests got 429, since the memory for requests in flight was full. 0.4.1 does the same, and the same flood without them got none.
+Many of those exports broke off; how many did so before the run's kill was not counted.
 
 After a retention had dropped 5 million rows, `tiles` fell from 370 MB to under 2 MB within 8 s. `intake` still had its 197 MB 25 s later, when the run ended.
 
@@ -112,4 +124,4 @@ After a retention had dropped 5 million rows, `tiles` fell from 370 MB to under 
 
 - The first wild feeds were dated two days back, so that their fast clocks stayed legal. One such run showed 52 MB of slabs turn into segments within seconds, presumably as old hours. From seed 16 on, feeds begin within the last hour, and the later shapes set `recent`.
 - The mixed runs at ordinary rates never came near the heap's end. Only one plain feed, as fast as it would go, showed find 3.
-- Nothing ran at Kestrel's rate, above 4g, with TLS, with wrong clocks, or for over nine minutes. So a slow leak, or a fault in slabs of hundreds of millions of rows, would not have shown.
+- No cluster ran at Kestrel's rate, and only one lone node above 4g. Nothing ran with TLS, with wrong clocks, or for over nine minutes. So a slow leak, or a fault in slabs of hundreds of millions of rows, would not have shown.
