@@ -61,6 +61,9 @@ When the first n2 got its name back, its check set the tile aside, so only n3 ha
 
 By reading the code, the folder lacked the registered stamp, and its note of the chain was older than the tile's checkpoint. The cure would be for each checkpoint to carry its own proof, such as the chain's writer at its cut.
 
+The check itself has not changed since 9172b80b, but the failure has become likelier. There 652 other seeds all passed. Now seeds 194 and 295 break the same invariant, of under 500 that were tried, also just after a twin has registered.
+Quicker failover may let the name change hands more often. That was not traced.
+
 ## Recovering a fork of an earlier release
 
 Folders of 0.4.0 have no chain, so a folder that missed a deletion looks exactly like one of a fork that never made it. `recover` applied the deletion to both and exited with 0, which a checker showed on two real forks.
