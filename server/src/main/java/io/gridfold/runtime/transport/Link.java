@@ -236,8 +236,8 @@ final class Link {
   private void choose() {
     Open chosen = connections.chosen();
     Channel next = chosen == null ? null : chosen.channel();
+    process = chosen == null ? Network.ANY_PROCESS : chosen.process();
     if (chosen != null) {
-      process = chosen.process();
       noteAddress(chosen.address());
     }
     if (channel != null && !channel.equals(next) && outbox.abandonFrame()) {
