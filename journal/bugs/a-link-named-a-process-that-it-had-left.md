@@ -8,4 +8,4 @@ With the kill just after the founder's election, most runs stuck.
 **Cause.** `Link.prefer` forgets the link's process on the caller's thread, and chooses again on the loop. A connection that opened in between put its process back. The choice then found no connection to the preferred process,
 but left that field alone. Messages for the running process were therefore queued for a channel that did not exist, and the map had no address to dial. So the contest for the name never ended.
 
-**Fix.** The choice always sets the field.
+**Fix.** The choice always sets the field. The script then passed 32 runs of 32. No test forces this race; `OldFoldersIT` meets it only by chance.
