@@ -1,6 +1,7 @@
 package io.gridfold.api;
 
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls of a {@link Service} that change the cluster. */
@@ -12,8 +13,19 @@ public interface Changes {
    */
   long ANY_ADMIN_CUT = Long.MAX_VALUE;
 
-  /** Stores one or more rows atomically, creating the dataset if needed. */
-  CompletableFuture<Service.Written> write(String dataset, Rows rows);
+  /**
+   * Stores one or more rows atomically, creating the dataset if needed. They are refused as
+   * unavailable unless the tags that they were read with are still the dataset's.
+   */
+  CompletableFuture<Service.Written> write(String dataset, Tags tags, Rows rows);
+
+  /** The same, for a dataset with no tags. */
+  default CompletableFuture<Service.Written> write(String dataset, Rows rows) {
+    return write(dataset, Tags.NONE, rows);
+  }
+
+  /** Gives a dataset more tags or names, creating it if needed, and gives the cut that did it. */
+  CompletableFuture<Long> declare(String dataset, Tags tags);
 
   /** Creates an empty dataset unless there is one, and gives a cut at which it exists. */
   default CompletableFuture<Long> create(String dataset) {

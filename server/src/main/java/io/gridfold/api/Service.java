@@ -4,6 +4,7 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.Tags;
 import io.gridfold.reading.Totals;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,7 +36,11 @@ public interface Service extends Changes {
    * @param retentionMillis 0 keeps everything
    * @param horizonMillis readings before this time have been dropped
    */
-  record DatasetInfo(String name, long retentionMillis, long horizonMillis) {}
+  record DatasetInfo(String name, long retentionMillis, long horizonMillis, Tags tags) {
+    public DatasetInfo(String name, long retentionMillis, long horizonMillis) {
+      this(name, retentionMillis, horizonMillis, Tags.NONE);
+    }
+  }
 
   /**
    * The datasets at one cut.
@@ -79,6 +84,9 @@ public interface Service extends Changes {
    * command if any has run since.
    */
   Changes sentAfter(long seenAdminCut);
+
+  /** A dataset's tags, as far as this node knows. One that does not exist has none. */
+  Tags tags(String dataset);
 
   /** Takes a digest of the tokens that this node accepts, to compare with the other nodes'. */
   void onTokens(long digest);

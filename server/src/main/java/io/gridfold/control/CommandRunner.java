@@ -9,14 +9,15 @@ import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.NodeInfo.Drain;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Tags;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /**
- * Runs admin commands on the leader: creating, retaining and deleting datasets, draining nodes, and
- * accepting a loss.
+ * Runs admin commands on the leader: creating, retaining, tagging and deleting datasets, draining
+ * nodes, and accepting a loss.
  */
 final class CommandRunner implements Policy {
   private static final int PLACES_PER_TILE = 40;
@@ -65,7 +66,7 @@ final class CommandRunner implements Policy {
           if (dataset != null) {
             // Unchanged, but a deletion that is still being sent sees that it has been overtaken.
             draft.datasets.add(dataset);
-          } else if (draft.map.datasets().size() + draft.datasets.size() < Dataset.MAX_COUNT) {
+          } else if (hasRoomForDataset(draft)) {
             long horizonMillis =
                 clocks == null ? 0 : clocks.agreedHorizon(command.retentionMillis());
             create(draft, command, horizonMillis, placement);
@@ -77,6 +78,7 @@ final class CommandRunner implements Policy {
                     Objects.requireNonNull(dataset),
                     command.retentionMillis(),
                     Objects.requireNonNull(clocks));
+        case DECLARE -> declare(draft, command, placement);
         case DELETE -> {
           int id = Objects.requireNonNull(dataset).id();
           draft.removedDatasets.add(id);
@@ -96,6 +98,25 @@ final class CommandRunner implements Policy {
     }
     draft.commandCut = draft.cut;
     commands.clear();
+  }
+
+  private static boolean hasRoomForDataset(Draft draft) {
+    return draft.map.datasets().size() + draft.datasets.size() < Dataset.MAX_COUNT;
+  }
+
+  private static void declare(Draft draft, AdminCommand command, Placement placement) {
+    Dataset dataset = draft.map.dataset(command.name());
+    Tags tags = command.tagsFor(dataset);
+    if (dataset != null) {
+      draft.datasets.add(dataset.with(tags));
+      if (!tags.text().equals(dataset.tags())) {
+        // A gateway that has not heard of a tag leaves it out of the rows.
+        HorizonMoves.renewStreams(draft);
+      }
+    } else if (hasRoomForDataset(draft)) {
+      create(draft, command, 0, placement);
+      draft.datasets.add(draft.datasets.removeLast().with(tags));
+    }
   }
 
   /**

@@ -82,11 +82,12 @@ record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft draft) {
         Placement.withTiles(context, heartbeats).fill(List.of(), Placement.Measure.HEAT);
     Box uncovered = Box.ALL.during(horizonMillis, dataset.horizonMillis());
     draft.addLayer(dataset.id(), Tile.Stage.FIRST, List.of(uncovered), () -> replicas);
-    renewStreams();
+    // A second copy of a batch that is still on its way would bring its dropped rows back.
+    renewStreams(draft);
   }
 
-  /** A second copy of a batch that is still on its way would bring its dropped rows back. */
-  private void renewStreams() {
+  /** Makes sure that no batch which was sent before this entry counts after it. */
+  static void renewStreams(Draft draft) {
     draft
         .map
         .openStreams()

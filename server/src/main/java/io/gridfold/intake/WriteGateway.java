@@ -14,6 +14,7 @@ import io.gridfold.ledger.Refusals;
 import io.gridfold.ledger.TileHold;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -77,14 +78,20 @@ public final class WriteGateway {
   }
 
   public void write(
-      String dataset, Rows rows, long seenAdminCut, CompletableFuture<Service.Written> done) {
+      String dataset,
+      Tags tags,
+      Rows rows,
+      long seenAdminCut,
+      CompletableFuture<Service.Written> done) {
     var write =
         new Write(
             Flow.of(dataset, rows, clock.millis()),
+            tags,
             rows,
             seenAdminCut,
             context.nowNanos() + Tuning.REQUEST_NANOS,
-            done);
+            done,
+            Long.MAX_VALUE);
     limits.check(rows, done, () -> admit(write));
   }
 
@@ -155,7 +162,7 @@ public final class WriteGateway {
     var writes = new ArrayList<Write>();
     long bytes = 0;
     for (Write write : ofOneFlow) {
-      if (commands.isOutdatedWrite(write.dataset(), write.seenAdminCut())) {
+      if (write.isOutdated(commands)) {
         refuseOutdated(write);
       } else if (dataset == null) {
         creator.createFor(write);
@@ -201,11 +208,11 @@ public final class WriteGateway {
   }
 
   /** Only a write that no batch may have added can be said to have stored nothing. */
-  private static void refuseOutdated(Write write) {
+  private void refuseOutdated(Write write) {
     write
         .done()
         .completeExceptionally(
-            write.mayBeAdded()
+            write.mayBeAdded() || !commands.isOutdatedWrite(write.dataset(), write.seenAdminCut())
                 ? new Refusal(
                     Reason.UNAVAILABLE, "an admin command ran during the write; send it again")
                 : AdminCommands.outdated(write.seenAdminCut()));

@@ -8,8 +8,12 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
+import io.gridfold.reading.Tags;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -61,10 +65,12 @@ public final class AdminCommands {
   private final Stalls stalls;
   private final Reopenings reopenings = new Reopenings();
   private volatile long lastCut;
+  private volatile Map<String, Tags> tags = Map.of();
 
   public AdminCommands(Context context) {
     this.context = context;
     lastCut = context.map().header().commandCut();
+    noteTags();
     reopenings.onSnapshot(context.map());
     sender = new Pacer(context.loop(), () -> REPEAT_NANOS, this::repeat);
     stalls = new Stalls(context, this::lastCut);
@@ -75,19 +81,30 @@ public final class AdminCommands {
   public static @Nullable Refusal obstacle(AdminCommand command, LedgerView view) {
     ClusterMap map = view.map();
     return switch (command.kind()) {
-      case CREATE ->
-          map.dataset(command.name()) == null && map.datasets().size() >= Dataset.MAX_COUNT
-              ? new Refusal(
-                  Reason.INVALID,
-                  "the cluster already holds "
-                      + Dataset.MAX_COUNT
-                      + " datasets, which is its limit")
-              : null;
+      case CREATE -> creationObstacle(command, map);
+      case DECLARE -> declarationObstacle(command, map);
       case RETAIN, DELETE ->
           map.dataset(command.name()) == null ? Refusals.noDataset(command.name()) : null;
       case DRAIN, CANCEL_DRAIN -> drainObstacle(command, map);
       case ACCEPT_LOSS -> new Losses(view).obstacle(Long.parseLong(command.name()));
     };
+  }
+
+  private static @Nullable Refusal creationObstacle(AdminCommand command, ClusterMap map) {
+    return map.dataset(command.name()) == null && map.datasets().size() >= Dataset.MAX_COUNT
+        ? new Refusal(
+            Reason.INVALID,
+            "the cluster already holds " + Dataset.MAX_COUNT + " datasets, which is its limit")
+        : null;
+  }
+
+  private static @Nullable Refusal declarationObstacle(AdminCommand command, ClusterMap map) {
+    try {
+      var _ = command.tagsFor(map.dataset(command.name()));
+    } catch (IllegalArgumentException e) {
+      return new Refusal(Reason.INVALID, String.valueOf(e.getMessage()));
+    }
+    return creationObstacle(command, map);
   }
 
   private static @Nullable Refusal drainObstacle(AdminCommand command, ClusterMap map) {
@@ -121,10 +138,29 @@ public final class AdminCommands {
     return reopenings.lastCut(dataset) > stalls.seenBy(seenAdminCut);
   }
 
+  /** A dataset's tags at this node's cut. Any thread may ask. */
+  public Tags tags(String dataset) {
+    return tags.getOrDefault(dataset, Tags.NONE);
+  }
+
+  private void noteTags() {
+    var declared = new HashMap<String, Tags>();
+    for (Dataset dataset : context.map().datasets()) {
+      if (!dataset.tags().isEmpty()) {
+        Tags known = tags(dataset.name());
+        declared.put(
+            dataset.name(),
+            known.text().equals(dataset.tags()) ? known : Tags.parse(dataset.tags()));
+      }
+    }
+    tags = declared;
+  }
+
   private void noteCommands() {
     long cut = context.map().header().commandCut();
     if (cut != lastCut) {
       stalls.look();
+      noteTags();
       lastCut = cut;
       if (context.view().change() instanceof Change change) {
         reopenings.onCommands(change);
@@ -152,18 +188,13 @@ public final class AdminCommands {
    * Ends the future with the confirmed cut that ran the command, unless another has run after the
    * admin cut that its client had seen.
    */
-  public void run(
-      AdminCommand.Kind kind,
-      String name,
-      long retentionMillis,
-      long seenAdminCut,
-      CompletableFuture<Long> done) {
+  public void run(AdminCommand command, long seenAdminCut, CompletableFuture<Long> done) {
     long seenOnArrival = stalls.seenBy(seenAdminCut);
     whenFresh(
         done,
         () -> {
           noteCommands();
-          if (seenAdminCut > lastCut && dropsReadings(kind, name, retentionMillis)) {
+          if (seenAdminCut > lastCut && dropsReadings(command)) {
             done.completeExceptionally(
                 new Refusal(
                     Reason.ADMIN_CUT_REQUIRED,
@@ -172,7 +203,7 @@ public final class AdminCommands {
             done.completeExceptionally(outdated(seenAdminCut));
           } else {
             start(
-                new AdminCommand(kind, name, retentionMillis, List.of(), context.view().cut()),
+                command.after(context.view().cut()),
                 Changes.ANY_ADMIN_CUT,
                 seenAdminCut != Changes.ANY_ADMIN_CUT,
                 context.view().cut() + 1,
@@ -187,7 +218,10 @@ public final class AdminCommands {
     var described = new CompletableFuture<LostReadings>();
     // No later than the command's own round. If that finds the id current, so does this.
     context.freshness().fresh(_ -> described.complete(new Losses(context.view()).describe()));
-    run(AdminCommand.Kind.ACCEPT_LOSS, Long.toString(id), 0, seenAdminCut, run);
+    run(
+        new AdminCommand(AdminCommand.Kind.ACCEPT_LOSS, Long.toString(id), 0, List.of(), 0),
+        seenAdminCut,
+        run);
     context
         .loop()
         .after(
@@ -204,14 +238,15 @@ public final class AdminCommands {
    * Such a command must name an admin cut that has been, since nothing else tells one that was just
    * sent from one that lay for a day at a frozen machine.
    */
-  private boolean dropsReadings(AdminCommand.Kind kind, String name, long retentionMillis) {
-    return switch (kind) {
+  private boolean dropsReadings(AdminCommand command) {
+    long retentionMillis = command.retentionMillis();
+    return switch (command.kind()) {
       case DELETE, ACCEPT_LOSS -> true;
       case RETAIN ->
           retentionMillis > 0
-              && context.map().dataset(name) instanceof Dataset dataset
+              && context.map().dataset(command.name()) instanceof Dataset dataset
               && (dataset.retentionMillis() == 0 || retentionMillis < dataset.retentionMillis());
-      case CREATE, DRAIN, CANCEL_DRAIN -> false;
+      case CREATE, DECLARE, DRAIN, CANCEL_DRAIN -> false;
     };
   }
 
@@ -344,7 +379,7 @@ public final class AdminCommands {
   private static boolean concerns(Change change, Pending one) {
     String name = one.command.name();
     return switch (one.command.kind()) {
-      case CREATE, RETAIN, DELETE ->
+      case CREATE, RETAIN, DECLARE, DELETE ->
           change.removedDatasets().contains(one.datasetId)
               || change.datasets().stream().anyMatch(dataset -> dataset.name().equals(name));
       case DRAIN, CANCEL_DRAIN ->
@@ -359,6 +394,10 @@ public final class AdminCommands {
     return switch (one.command.kind()) {
       case CREATE -> dataset != null;
       case RETAIN -> dataset != null && dataset.retentionMillis() == one.command.retentionMillis();
+      case DECLARE ->
+          dataset != null
+              && Set.copyOf(Tags.parse(dataset.tags()).list())
+                  .equals(Set.copyOf(Tags.parse(one.command.tags()).list()));
       case DELETE -> dataset == null;
       case ACCEPT_LOSS -> new Losses(context.view()).tiles().isEmpty();
       case DRAIN, CANCEL_DRAIN ->

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Tags;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
  * @param retentionMillis 0 keeps everything
  * @param horizonMillis earlier readings do not count
  * @param drops what stays dropped although the horizon has since fallen below it
+ * @param tags as {@link Tags#text} gives them
  */
 public record Dataset(
     @JsonProperty("id") int id,
@@ -25,7 +27,11 @@ public record Dataset(
     @JsonProperty("drops")
         @JsonInclude(JsonInclude.Include.NON_EMPTY)
         @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Drop> drops) {
+        List<Drop> drops,
+    @JsonProperty("tags")
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        String tags) {
   public static final int MAX_COUNT = 1_000;
 
   /**
@@ -38,7 +44,11 @@ public record Dataset(
       @JsonProperty("nextStream") int nextStream) {}
 
   public Dataset(int id, String name, long retentionMillis, long horizonMillis) {
-    this(id, name, retentionMillis, horizonMillis, List.of());
+    this(id, name, retentionMillis, horizonMillis, List.of(), "");
+  }
+
+  public Dataset with(Tags newTags) {
+    return new Dataset(id, name, retentionMillis, horizonMillis, drops, newTags.text());
   }
 
   public Dataset raised(long newRetentionMillis, long newHorizonMillis) {
@@ -47,7 +57,8 @@ public record Dataset(
         name,
         newRetentionMillis,
         newHorizonMillis,
-        drops.stream().filter(drop -> drop.horizonMillis > newHorizonMillis).toList());
+        drops.stream().filter(drop -> drop.horizonMillis > newHorizonMillis).toList(),
+        tags);
   }
 
   public Dataset lowered(long newRetentionMillis, long newHorizonMillis, Change.NextIds next) {
@@ -57,7 +68,8 @@ public record Dataset(
         name,
         newRetentionMillis,
         newHorizonMillis,
-        Stream.concat(drops.stream(), Stream.of(drop)).toList());
+        Stream.concat(drops.stream(), Stream.of(drop)).toList(),
+        tags);
   }
 
   /** The earliest time that counts in a tile's files. */
@@ -78,7 +90,7 @@ public record Dataset(
   }
 
   public Service.DatasetInfo info() {
-    return new Service.DatasetInfo(name, retentionMillis, horizonMillis);
+    return new Service.DatasetInfo(name, retentionMillis, horizonMillis, Tags.parse(tags));
   }
 
   /** The part of a box that retention has left. */

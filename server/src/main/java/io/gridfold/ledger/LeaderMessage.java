@@ -1,7 +1,9 @@
 package io.gridfold.ledger;
 
 import io.gridfold.env.Message;
+import io.gridfold.reading.Tags;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What other roles ask of the ledger's leader. None has a reply: senders watch the ledger, and
@@ -34,11 +36,17 @@ public sealed interface LeaderMessage extends Message {
    * delayed copy cannot undo a later one.
    *
    * @param name of the dataset or the node, or the id of the loss
+   * @param tags for a declaration, the text of those wanted
    * @param places for a creation, where some of the first rows lie
    */
   record AdminCommand(
-      Kind kind, String name, long retentionMillis, List<Place> places, long seenCut)
+      Kind kind, String name, long retentionMillis, String tags, List<Place> places, long seenCut)
       implements LeaderMessage {
+    public AdminCommand(
+        Kind kind, String name, long retentionMillis, List<Place> places, long seenCut) {
+      this(kind, name, retentionMillis, "", places, seenCut);
+    }
+
     /** Where a row lies. */
     public record Place(int lonE7, int latE7) {}
 
@@ -46,6 +54,7 @@ public sealed interface LeaderMessage extends Message {
     public enum Kind {
       CREATE,
       RETAIN,
+      DECLARE,
       DELETE,
       DRAIN,
       CANCEL_DRAIN,
@@ -53,7 +62,12 @@ public sealed interface LeaderMessage extends Message {
     }
 
     AdminCommand after(long cut) {
-      return new AdminCommand(kind, name, retentionMillis, places, cut);
+      return new AdminCommand(kind, name, retentionMillis, tags, places, cut);
+    }
+
+    /** A dataset's tags after this declaration. See {@link Tags#grownTo}. */
+    public Tags tagsFor(@Nullable Dataset dataset) {
+      return Tags.parse(dataset == null ? "" : dataset.tags()).grownTo(Tags.parse(tags).list());
     }
   }
 }

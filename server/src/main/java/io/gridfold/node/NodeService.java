@@ -16,6 +16,7 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.Tags;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -109,8 +110,18 @@ final class NodeService implements Service {
   }
 
   @Override
-  public CompletableFuture<Written> write(String dataset, Rows rows) {
-    return unconditional.write(dataset, rows);
+  public CompletableFuture<Written> write(String dataset, Tags tags, Rows rows) {
+    return unconditional.write(dataset, tags, rows);
+  }
+
+  @Override
+  public CompletableFuture<Long> declare(String dataset, Tags tags) {
+    return unconditional.declare(dataset, tags);
+  }
+
+  @Override
+  public Tags tags(String dataset) {
+    return running instanceof RunningNode node ? node.roles.commands.tags(dataset) : Tags.NONE;
   }
 
   @Override
@@ -294,9 +305,15 @@ final class NodeService implements Service {
     }
 
     @Override
-    public CompletableFuture<Written> write(String dataset, Rows rows) {
+    public CompletableFuture<Written> write(String dataset, Tags tags, Rows rows) {
       return noted(
-          onLoop((node, done) -> node.roles.writes.write(dataset, rows, seenAdminCut, done)));
+          onLoop((node, done) -> node.roles.writes.write(dataset, tags, rows, seenAdminCut, done)));
+    }
+
+    @Override
+    public CompletableFuture<Long> declare(String dataset, Tags tags) {
+      return command(
+          new AdminCommand(AdminCommand.Kind.DECLARE, dataset, 0, tags.text(), List.of(), 0));
     }
 
     @Override
@@ -331,8 +348,11 @@ final class NodeService implements Service {
 
     private CompletableFuture<Long> command(
         AdminCommand.Kind kind, String name, long retentionMillis) {
-      return onLoop(
-          (node, done) -> node.roles.commands.run(kind, name, retentionMillis, seenAdminCut, done));
+      return command(new AdminCommand(kind, name, retentionMillis, List.of(), 0));
+    }
+
+    private CompletableFuture<Long> command(AdminCommand command) {
+      return onLoop((node, done) -> node.roles.commands.run(command, seenAdminCut, done));
     }
   }
 

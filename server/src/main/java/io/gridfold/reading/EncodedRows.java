@@ -11,10 +11,12 @@ final class EncodedRows {
   private static final int ROW_BYTES = 17;
 
   final int size;
+  final boolean tagged;
   private final ByteBuffer in;
   private final int valuesAt;
   private final int latsAt;
   private final int lonsAt;
+  private final int tagsAt;
   private final int lengthsAt;
   private final int sensorsAt;
 
@@ -22,10 +24,13 @@ final class EncodedRows {
     in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     reach(TIMES_AT);
     size = in.getInt(1);
-    if (bytes[0] != RowsCodec.FORMAT_VERSION || size < 0 || size > bytes.length / ROW_BYTES) {
+    tagged = bytes[0] == RowsCodec.TAGGED_VERSION;
+    if (!(tagged || bytes[0] == RowsCodec.PLAIN_VERSION)
+        || size < 0
+        || size > bytes.length / ROW_BYTES) {
       throw new IllegalArgumentException(
-          "expected rows of format version "
-              + RowsCodec.FORMAT_VERSION
+          "expected rows of a format version up to "
+              + RowsCodec.TAGGED_VERSION
               + " but got version "
               + bytes[0]
               + " with "
@@ -37,7 +42,8 @@ final class EncodedRows {
     valuesAt = skipLongs(TIMES_AT);
     latsAt = skipLongs(valuesAt);
     lonsAt = latsAt + Integer.BYTES * size;
-    lengthsAt = lonsAt + Integer.BYTES * size;
+    tagsAt = lonsAt + Integer.BYTES * size;
+    lengthsAt = tagsAt + (tagged ? Character.BYTES * size : 0);
     sensorsAt = reach(lengthsAt + size);
   }
 
@@ -66,6 +72,12 @@ final class EncodedRows {
         .asIntBuffer()
         .get(rows.latE7(), first, size)
         .get(rows.lonE7(), first, size);
+    if (tagged) {
+      in.slice(tagsAt, lengthsAt - tagsAt)
+          .order(in.order())
+          .asCharBuffer()
+          .get(rows.tags(), first, size);
+    }
     int[] offsets = rows.sensorOffsets();
     byte[] bytes = in.array();
     int end = offsets[first];

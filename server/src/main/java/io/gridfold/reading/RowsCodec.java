@@ -10,12 +10,16 @@ import java.util.function.Consumer;
 /**
  * Rows as bytes, for chunks, slices and backups. Little-endian: the format version, the row count,
  * then each column whole. A 64-bit column whose range fits in 31 bits is a base and 32-bit steps.
+ * Version 2 is for rows of which some have tags, and has that column after the longitudes.
  */
 public final class RowsCodec {
-  static final byte FORMAT_VERSION = 1;
+  static final byte PLAIN_VERSION = 1;
+  static final byte TAGGED_VERSION = 2;
   static final long WIDE = Long.MIN_VALUE;
   static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle CHAR =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -34,14 +38,19 @@ public final class RowsCodec {
     for (int row : chosen) {
       sensorBytes += rows.sensorLength(row);
     }
-    int rowBytes = (timeBase == WIDE ? 8 : 4) + (valueBase == WIDE ? 8 : 4) + 9;
+    boolean tagged = hasTags(rows.tags(), chosen);
+    int rowBytes = (timeBase == WIDE ? 8 : 4) + (valueBase == WIDE ? 8 : 4) + (tagged ? 11 : 9);
     byte[] out = new byte[21 + size * rowBytes + sensorBytes];
-    out[0] = FORMAT_VERSION;
+    out[0] = tagged ? TAGGED_VERSION : PLAIN_VERSION;
     INT.set(out, 1, size);
     int at = putLongs(out, 1 + Integer.BYTES, rows.timeMillis(), chosen, timeBase);
     at = putLongs(out, at, rows.valueE6(), chosen, valueBase);
     at = putInts(out, at, rows.latE7(), chosen);
     at = putInts(out, at, rows.lonE7(), chosen);
+    for (int i = 0; tagged && i < size; i++) {
+      CHAR.set(out, at, rows.tags()[chosen[i]]);
+      at += Character.BYTES;
+    }
     int textAt = at + size;
     for (int row : chosen) {
       int length = rows.sensorLength(row);
@@ -50,6 +59,15 @@ public final class RowsCodec {
       textAt += length;
     }
     return out;
+  }
+
+  private static boolean hasTags(char[] tags, int[] chosen) {
+    for (int i = 0; tags.length > 0 && i < chosen.length; i++) {
+      if (tags[chosen[i]] != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Reads what {@link #encode} wrote, or throws {@link IllegalArgumentException}. */
@@ -79,8 +97,10 @@ public final class RowsCodec {
   private static Rows join(List<EncodedRows> encoded) {
     int size = 0;
     int sensorBytes = 0;
+    boolean tagged = false;
     for (EncodedRows part : encoded) {
       size += part.size;
+      tagged |= part.tagged;
       sensorBytes += part.sensorBytes();
     }
     var rows =
@@ -91,7 +111,8 @@ public final class RowsCodec {
             new int[size],
             new long[size],
             new int[size + 1],
-            new byte[sensorBytes]);
+            new byte[sensorBytes],
+            tagged ? new char[size] : Rows.NO_TAGS);
     int row = 0;
     for (EncodedRows part : encoded) {
       part.copyTo(rows, row);

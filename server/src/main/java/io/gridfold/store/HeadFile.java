@@ -11,6 +11,7 @@ import io.gridfold.reading.RowsCodec;
 import io.gridfold.reading.StoredRows;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -19,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows that were in a head at one checkpoint. It is read only to open or to copy the tile, and
  * the next checkpoint replaces it. It is a row of frames: a length, a CRC32C and a body. A body is
- * the length of some {@link RowsCodec encoded rows}, those, and then two bytes for each row's tags
- * if any has some.
+ * the length of some {@link RowsCodec encoded rows}, and those.
  */
 final class HeadFile implements TileFile, Mappable {
   /** The words of its outline. */
@@ -47,16 +47,10 @@ final class HeadFile implements TileFile, Mappable {
       Turn.giveWay();
       Rows rows = batches.next().rows();
       byte[] encoded = RowsCodec.encode(rows);
-      int tags = Math.min(rows.size(), rows.tags().length);
-      int length = Integer.BYTES + encoded.length + Character.BYTES * tags;
+
+      int length = Integer.BYTES + encoded.length;
       ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + length);
-      frame
-          .putInt(length)
-          .putInt(0)
-          .putInt(encoded.length)
-          .put(encoded)
-          .asCharBuffer()
-          .put(rows.tags(), 0, tags);
+      frame.putInt(length).putInt(0).putInt(encoded.length).put(encoded);
       out.accept(
           frame
               .putInt(Integer.BYTES, Checksums.crc32c(frame.array(), HEADER_BYTES, length))
@@ -80,29 +74,12 @@ final class HeadFile implements TileFile, Mappable {
       byte[] body = disk.read(path, at, length);
       at += length;
       if (header.getInt() == Checksums.crc32c(body)) {
-        sink.accept(decode(ByteBuffer.wrap(body)));
+        sink.accept(RowsCodec.decode(Arrays.copyOfRange(body, Integer.BYTES, length)));
       } else {
         sound = false;
       }
     }
     return sound && at == size;
-  }
-
-  private static Rows decode(ByteBuffer body) {
-    byte[] encoded = new byte[body.getInt()];
-    body.get(encoded);
-    char[] tags = new char[body.remaining() / Character.BYTES];
-    body.asCharBuffer().get(tags);
-    Rows rows = RowsCodec.decode(encoded);
-    return new Rows(
-        rows.size(),
-        rows.timeMillis(),
-        rows.latE7(),
-        rows.lonE7(),
-        rows.valueE6(),
-        rows.sensorOffsets(),
-        rows.sensorBytes(),
-        tags);
   }
 
   static int rows(Manifest.Entry file) {

@@ -13,6 +13,7 @@ import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.Tags;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Geometry;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -91,7 +93,7 @@ final class MemoryService implements Service {
   }
 
   @Override
-  public CompletableFuture<Written> write(String dataset, Rows rows) {
+  public CompletableFuture<Written> write(String dataset, Tags readWith, Rows rows) {
     return answer(() -> {
       Set<Reading> set = readings.computeIfAbsent(dataset, _ -> new LinkedHashSet<>());
       for (int i = 0; i < rows.size(); i++) {
@@ -228,8 +230,21 @@ final class MemoryService implements Service {
     return new Catalog(
         cut,
         readings.keySet().stream()
-            .map(name -> new DatasetInfo(name, retention.getOrDefault(name, 0L), 0))
+            .map(name -> new DatasetInfo(name, retention.getOrDefault(name, 0L), 0, tags(name)))
             .toList());
+  }
+
+  private final Map<String, Tags> declared = new ConcurrentHashMap<>();
+
+  @Override
+  public Tags tags(String dataset) {
+    return declared.getOrDefault(dataset, Tags.NONE);
+  }
+
+  @Override
+  public CompletableFuture<Long> declare(String dataset, Tags tags) {
+    declared.put(dataset, tags(dataset).grownTo(tags.list()));
+    return create(dataset);
   }
 
   @Override
