@@ -56,13 +56,19 @@ of that name has registered a stamp of its own since. That takes most voters' di
 
 ## A sound copy that is set aside
 
-This is open. Seed 39 of `NamesakeTest` met it once the timing of cuts had changed. A tile was saved on n2 and n3 while n1 was cut off, and the buffer was trimmed. A twin with another folder then took the name n2.
+Seed 39 of `NamesakeTest` met it once the timing of cuts had changed. A tile was saved on n2 and n3 while n1 was cut off, and the buffer was trimmed. A twin with another folder then took the name n2.
 When the first n2 got its name back, its check set the tile aside, so only n3 had a copy that counts. Nothing was deleted, but the audit rightly asks for two.
 
-By reading the code, the folder lacked the registered stamp, and its note of the chain was older than the tile's checkpoint. The cure would be for each checkpoint to carry its own proof, such as the chain's writer at its cut.
+The folder lacked the registered stamp, and its note of the chain was older than the tile's checkpoint. Seeds 194 and 295 broke the same invariant, of under 500 that were tried.
 
-The check itself has not changed since 9172b80b, but the failure has become likelier. There 652 other seeds all passed. Now seeds 194 and 295 break the same invariant, of under 500 that were tried, also just after a twin has registered.
-Quicker failover may let the name change hands more often. That was not traced.
+**The fix.** Each manifest now has an `Origin`: the cut and the writer of the newest entry that the node knew when it wrote the manifest. A tile stays if the ledger holds the part's note, and also that entry.
+It costs about 35 bytes and no sync. Seeds 1 to 900 of the scenario all pass.
+
+| option | why not |
+| --- | --- |
+| Name the writer of the checkpoint's own cut, as first proposed | A trial may shrink a tile, by a retention or a new layer, and trim its files at the same cut. That cut is from before the fork, so a tile that lacks rows would pass |
+| Sync the note before each checkpoint | Two more syncs for each, which slow disks cannot spare |
+| Drop the tiles' note, and judge by origins alone | The chain forgets a writer after 500 reigns, and files of earlier releases have no origin. An old disk would then lose all its history |
 
 ## Recovering a fork of an earlier release
 

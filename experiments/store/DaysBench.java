@@ -136,7 +136,7 @@ public final class DaysBench {
     var tiles = new ArrayList<TileStore>();
     long start = System.nanoTime();
     for (int tile = 0; tile < count; tile++) {
-      new StoredTile(new FileDisk(root), "month/" + tile).cut();
+      new StoredTile(new FileDisk(root), "month/" + tile).age();
       tiles.add(node.open("month/" + tile, System.out::println));
     }
     long opened = System.nanoTime() - start;

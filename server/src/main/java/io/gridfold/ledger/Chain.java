@@ -57,6 +57,11 @@ public record Chain(
     return canJudge(link) && matches(link);
   }
 
+  /** Whether that process surely wrote this chain's entry at a cut. */
+  public boolean hasEntry(long someCut, long writer) {
+    return someCut <= cut && writer != 0 && writerOf(someCut) == writer;
+  }
+
   /** Whether this surely has other entries up to that cut. */
   public boolean contradicts(Link link) {
     return canJudge(link) && !matches(link);

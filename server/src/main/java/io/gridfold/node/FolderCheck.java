@@ -9,10 +9,13 @@ import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeLog;
 import io.gridfold.intake.LogFile;
+import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.ChainBase;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.node.FolderPart.Note;
+import io.gridfold.store.Origin;
+import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileFolders;
 import java.util.List;
 import java.util.Optional;
@@ -128,7 +131,7 @@ final class FolderCheck {
     if (!(context.view().upgrade() instanceof ChainBase upgrade)) {
       return Optional.empty();
     }
-    long cut = found.tileCuts().values().stream().reduce(0L, Math::max);
+    long cut = found.tileCut();
     if (isOfEarlierRelease(TILES, stamp) && cut > upgrade.cut()) {
       return Optional.of("another cut " + cut);
     }
@@ -142,12 +145,20 @@ final class FolderCheck {
     return fits(part, stamp) && found.stamps().chainOf(part).cut() == 0;
   }
 
-  /** A tile at cut 0 has no manifest, which may be the first of its files to have been moved. */
+  /**
+   * The note proves what is no later than itself, even if the chain has forgotten who wrote that. A
+   * tile at cut 0 has no manifest, which may be the first of its files to have been moved.
+   */
   private boolean isProven(TileFolders.Found tile) {
-    long cut = found.tileCuts().getOrDefault(tile, 0L);
-    return found.stamps().noteHeldBy(context.view().chain(), TILES) instanceof Note note
-        && cut > 0
-        && cut <= note.chain().cut();
+    Chain chain = context.view().chain();
+    if (!(found.stamps().noteHeldBy(chain, TILES) instanceof Note note)
+        || !(found.ages().get(tile) instanceof StoredTile.Age age)
+        || age.cut() == 0) {
+      return false;
+    }
+    return age.origin() instanceof Origin(long cut, long writer)
+        ? cut <= note.chain().cut() || chain.hasEntry(cut, writer)
+        : age.cut() <= note.chain().cut();
   }
 
   /** One process writes all of a stream, so its chunks are the same in every fork that has it. */

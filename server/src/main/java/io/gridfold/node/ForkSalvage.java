@@ -109,7 +109,7 @@ final class ForkSalvage {
     for (Disk disk : folders.values()) {
       for (TileFolders.Found tile : TileFolders.list(disk)) {
         include(tile.dataset());
-        checkpoints.merge(tile.tile(), new StoredTile(disk, tile.folder()).cut(), Math::max);
+        checkpoints.merge(tile.tile(), new StoredTile(disk, tile.folder()).age().cut(), Math::max);
       }
       readBuffer(
           disk, (_, chunk) -> chunk.parts().forEach(part -> include(part.dataset())), _ -> {});

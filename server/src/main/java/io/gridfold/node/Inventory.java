@@ -24,14 +24,14 @@ import org.jspecify.annotations.Nullable;
  * registers this start must know of all of it.
  *
  * @param stamped whether this start has since put its own stamp in every part
- * @param tileCuts the cut of each tile's checkpoint, or 0
+ * @param ages of each tile's checkpoint
  * @param stream the highest stream that has a chunk in the buffer
  */
 record Inventory(
     @Nullable Identity identity,
     Stamps stamps,
     boolean stamped,
-    Map<TileFolders.Found, Long> tileCuts,
+    Map<TileFolders.Found, StoredTile.Age> ages,
     int stream) {
   /**
    * Every start adds cuts to a short ledger, so after enough of them it would seem long enough.
@@ -54,23 +54,26 @@ record Inventory(
     if (alone && identity != null && StoredLog.isMissing(disk)) {
       throw new DataLossException("ledger/log is missing, and the ledger has no other member");
     }
-    var tileCuts = new LinkedHashMap<TileFolders.Found, Long>();
+    var ages = new LinkedHashMap<TileFolders.Found, StoredTile.Age>();
     TileFolders.list(disk)
-        .forEach(tile -> tileCuts.put(tile, new StoredTile(disk, tile.folder()).cut()));
-    boolean empty = identity == null && tileCuts.isEmpty() && stream == 0;
-    return new Inventory(
-        identity, stamps, !empty && stamps.addToAll(disk, ownStamp), tileCuts, stream);
+        .forEach(tile -> ages.put(tile, new StoredTile(disk, tile.folder()).age()));
+    boolean empty = identity == null && ages.isEmpty() && stream == 0;
+    return new Inventory(identity, stamps, !empty && stamps.addToAll(disk, ownStamp), ages, stream);
   }
 
   List<TileFolders.Found> tiles() {
-    return List.copyOf(tileCuts.keySet());
+    return List.copyOf(ages.keySet());
   }
 
   /** The newest cut that the folder showed. */
   long cut() {
     long identityCut = identity == null ? 0 : identity.cut();
-    return tileCuts.values().stream()
-        .reduce(Math.max(identityCut, stamps.longestChain().cut()), Math::max);
+    return Math.max(tileCut(), Math.max(identityCut, stamps.longestChain().cut()));
+  }
+
+  /** The cut of the newest checkpoint. */
+  long tileCut() {
+    return ages.values().stream().mapToLong(StoredTile.Age::cut).max().orElse(0);
   }
 
   /** Something that the ledger does not know of, if there is any. The start must be registered. */

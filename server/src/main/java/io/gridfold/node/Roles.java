@@ -40,6 +40,7 @@ import java.util.function.BooleanSupplier;
 /** The roles that handle readings. Owned by the main loop. */
 final class Roles {
   final IntakeLog log;
+  final Stores stores;
   final Tiles tiles;
   final MergeWorker worker;
   final Shuffle shuffle;
@@ -90,9 +91,8 @@ final class Roles {
     commands = new AdminCommands(context);
     clock = new ClusterClock(context, relays);
 
-    tiles =
-        new Tiles(
-            context, Stores.of(context.env(), settings), worker, memory, reserve, this::export);
+    stores = Stores.of(context.env(), settings);
+    tiles = new Tiles(context, stores, worker, memory, reserve, this::export);
     reads = new ReadServer(context, tiles);
     progress = new ProgressReports(context, tiles, reads::isCrowded);
     writes = new WriteGateway(context, commands, sampler, memory, clock::earliest);

@@ -8,6 +8,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.Admission;
 import io.gridfold.identity.Contacts;
+import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.EntryFeed;
 import io.gridfold.ledger.Freshness;
@@ -15,6 +16,7 @@ import io.gridfold.ledger.LedgerMachine;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.Relays;
 import io.gridfold.peer.Peers;
+import io.gridfold.store.Origin;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.tile.TileFolders;
 import java.util.ArrayList;
@@ -208,6 +210,8 @@ final class RunningNode {
   }
 
   private void advance() {
+    Chain.Link end = context.view().chain().end();
+    roles.stores.setOrigin(new Origin(end.cut(), end.writer()));
     cutGauge.accept(context.view().cut());
     bufferGauge.accept(context.cuts().bufferBytes());
     if (serving) {

@@ -118,7 +118,7 @@ final class Folder {
       disk.rename(copy.pathOf(file.name()), pathOf(moved.name()));
       files.add(moved);
     }
-    return new Manifest(manifest.cut(), List.copyOf(files));
+    return new Manifest(manifest.cut(), List.copyOf(files), manifest.origin());
   }
 
   /** Compares a manifest's segments with it, whole. */
@@ -146,7 +146,7 @@ final class Folder {
     }
     var files =
         manifest.segments().stream().map(file -> file.with(file.number(), outline(file))).toList();
-    var outlined = new Manifest(manifest.cut(), files);
+    var outlined = new Manifest(manifest.cut(), files, manifest.origin());
     try {
       commit(outlined);
       return outlined;

@@ -13,8 +13,19 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The files that hold a tile's readings at a cut. Stored as {@link Stored} bytes and a CRC32C. */
-record Manifest(@JsonProperty("cut") long cut, @JsonProperty("segments") List<Entry> segments) {
+/**
+ * The files that hold a tile's readings at a cut. Stored as {@link Stored} bytes and a CRC32C.
+ *
+ * @param origin null in a manifest from before 0.5.0
+ */
+record Manifest(
+    @JsonProperty("cut") long cut,
+    @JsonProperty("segments") List<Entry> segments,
+    @JsonProperty("origin") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Origin origin) {
+  Manifest(long cut, List<Entry> segments) {
+    this(cut, segments, null);
+  }
+
   /** What a file holds, which its name ends with. */
   enum Kind {
     @JsonProperty("segment")
@@ -92,6 +103,8 @@ record Manifest(@JsonProperty("cut") long cut, @JsonProperty("segments") List<En
     }
     Manifest stored = Stored.decode(body, Manifest.class);
     return new Manifest(
-        stored.cut, stored.segments.stream().map(file -> file.storedBy(stored.cut)).toList());
+        stored.cut,
+        stored.segments.stream().map(file -> file.storedBy(stored.cut)).toList(),
+        stored.origin);
   }
 }

@@ -62,6 +62,7 @@ final class NodeStores implements Stores {
   final RoomQueue joining = new RoomQueue(1);
 
   volatile boolean mayRegroup = true;
+  volatile @Nullable Origin origin;
 
   /** Counts the weight of the rows that merges have unpacked, which take much memory. */
   private final RoomQueue merging;
@@ -226,6 +227,11 @@ final class NodeStores implements Stores {
   public void tick() {
     mappings.tick(background);
     hotMemory.tick();
+  }
+
+  @Override
+  public void setOrigin(Origin newest) {
+    origin = newest;
   }
 
   @Override

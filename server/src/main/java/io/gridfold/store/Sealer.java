@@ -36,11 +36,13 @@ final class Sealer {
   private final Folder folder;
   private volatile @Nullable Checkpoint durable;
   private volatile boolean spilled;
+  private @Nullable Origin origin;
 
   Sealer(NodeStores node, Contents contents, Folder folder, @Nullable Manifest manifest) {
     this.node = node;
     this.contents = contents;
     this.folder = folder;
+    origin = manifest == null ? null : manifest.origin();
     durable = manifest == null ? null : describe(manifest, contents.version().segments().files);
   }
 
@@ -177,7 +179,11 @@ final class Sealer {
   }
 
   private Checkpoint commit(long cut, List<TileFile> files) {
-    var manifest = new Manifest(cut, files.stream().map(TileFile::file).toList());
+    // Copied files may come from a peer that knew more than this node yet does.
+    if (node.origin instanceof Origin now && (origin == null || origin.cut() < now.cut())) {
+      origin = now;
+    }
+    var manifest = new Manifest(cut, files.stream().map(TileFile::file).toList(), origin);
     folder.commit(manifest);
     return describe(manifest, files);
   }

@@ -31,12 +31,19 @@ public final class StoredTile {
     folder = new Folder(disk, new Mappings(disk, 0), path);
   }
 
-  /** The cut of its checkpoint, or 0 if it has no manifest that can be read. */
-  public long cut() {
+  /** What a manifest says of when it was written. */
+  public record Age(long cut, @Nullable Origin origin) {
+    private static final Age NONE = new Age(0, null);
+  }
+
+  /** Its cut is 0 if it has no manifest that can be read. */
+  public Age age() {
     try {
-      return folder.readManifest() instanceof Manifest manifest ? manifest.cut() : 0;
+      return folder.readManifest() instanceof Manifest manifest
+          ? new Age(manifest.cut(), manifest.origin())
+          : Age.NONE;
     } catch (DamagedFileException _) {
-      return 0;
+      return Age.NONE;
     }
   }
 

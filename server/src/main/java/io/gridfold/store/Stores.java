@@ -39,6 +39,9 @@ public interface Stores {
   /** Call it ten times a second. It gives back the room of deleted files that nothing holds. */
   void tick();
 
+  /** Takes each entry of the ledger, before any store is told what follows from it. */
+  void setOrigin(Origin newest);
+
   /**
    * The {@link ReplicaRank#bit}s of the stores whose files must answer recent queries. Any thread
    * may ask.

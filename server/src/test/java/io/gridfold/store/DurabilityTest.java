@@ -79,6 +79,17 @@ class DurabilityTest {
   }
 
   @Example
+  void aTrimAtTheSameCutNamesTheEntryThatCausedIt() {
+    Rig rig = sealed(1);
+    rig.settle();
+    var later = new Origin(rig.cut + 5, 77);
+    rig.stores.setOrigin(later);
+    rig.store.retain(Box.ALL.during(Box.FOREVER - 2, Box.FOREVER));
+    rig.settle();
+    assertEquals(new StoredTile.Age(rig.cut, later), new StoredTile(rig.disk, "tile").age());
+  }
+
+  @Example
   void anIdleTileDropsExpiredSegmentsThoughItsDiskWasOnceFull() {
     Rig rig = sealed(1);
     rig.disk.roomBytes = 0;

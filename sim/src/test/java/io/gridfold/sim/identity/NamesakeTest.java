@@ -16,7 +16,6 @@ import io.gridfold.intake.IntakeMessage.StoreChunk;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
-import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Workload;
@@ -249,7 +248,6 @@ class NamesakeTest {
 
   /** Its checkpoint is newer than its note of the chain, and the twin has replaced its stamp. */
   @Test
-  @ExpectedToFail("P1_TILES_KEPT_TWICE")
   void aNodeThatGetsItsNameBackKeepsATilesSecondCopy() {
     everyPromiseHoldsWhileTwinsTakeTheNameFromEachOther(SETTING_ASIDE_SEED);
   }
