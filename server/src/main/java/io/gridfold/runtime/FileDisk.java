@@ -31,6 +31,9 @@ public final class FileDisk implements Disk {
    */
   private static final int STEP_BYTES = 256 << 10;
 
+  /** A log's sync waits behind all that another file's sync has handed to the disk. */
+  private static final int MOST_UNSYNCED_BYTES = 8 << 20;
+
   private final Path root;
   private final HiddenLimit hiddenLimit =
       new HiddenLimit(System::nanoTime, HiddenLimit::takesFiles);
@@ -284,6 +287,7 @@ public final class FileDisk implements Disk {
   private final class FileOutput implements Output, Editor {
     private final String path;
     private final FileChannel file;
+    private long unsyncedBytes;
 
     FileOutput(String path, FileChannel file) {
       this.path = path;
@@ -293,9 +297,14 @@ public final class FileDisk implements Disk {
     @Override
     public void append(ByteBuffer bytes) {
       while (bytes.hasRemaining()) {
+        if (unsyncedBytes >= MOST_UNSYNCED_BYTES) {
+          sync();
+        }
         ByteBuffer step =
             bytes.slice(bytes.position(), Math.min(HUGE_PAGE_BYTES, bytes.remaining()));
-        bytes.position(bytes.position() + writing(path, () -> file.write(step)));
+        int count = writing(path, () -> file.write(step));
+        bytes.position(bytes.position() + count);
+        unsyncedBytes += count;
       }
     }
 
@@ -339,6 +348,7 @@ public final class FileDisk implements Disk {
     public void sync() {
       try (var _ = calls.begin()) {
         file.force(false);
+        unsyncedBytes = 0;
       } catch (IOException e) {
         // Even for lack of room: the kernel has dropped the pages, and a second try would pass.
         throw failed(path, e);
