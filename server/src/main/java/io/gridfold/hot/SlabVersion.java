@@ -99,6 +99,11 @@ public final class SlabVersion {
     return Math.max(0, rowsEver - files.trimmedRows);
   }
 
+  /** The same with those that have been trimmed since its slab was begun or opened. */
+  public int rowsEver() {
+    return rowsEver;
+  }
+
   /** A box around its rows, with all the time of its bins. */
   public Box bounds() {
     return Box.of(place).during(fromMillis(), untilMillis());

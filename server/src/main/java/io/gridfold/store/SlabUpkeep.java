@@ -79,8 +79,10 @@ final class SlabUpkeep {
         || (stored.files().size() > 1 && join(slab, 0, job));
   }
 
+  /** By the slab's first size, so that it is trimmed three times, and not ever more often. */
   private static boolean isMuchOutside(TileSlab.At slab, Box box) {
-    return DiskWork.isWorthTrimming(slab.rowsIn(box), slab.rows().rows());
+    long outside = slab.rows().rows() - slab.rowsIn(box);
+    return DiskWork.isWorthTrimming(slab.rows().rowsEver() - outside, slab.rows().rowsEver());
   }
 
   /** The old files and the new take room together, so a node joins one slab at a time. */
