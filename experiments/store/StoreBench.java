@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -56,6 +58,11 @@ public final class StoreBench {
   static final int WARM_STEPS = Integer.getInteger("warmSteps", 12_000);
   static final int QUERIES_PER_STEP = Integer.getInteger("qps", 6000) / 200;
   static final int REPEAT_EVERY = Integer.getInteger("repeatEvery", 1000);
+
+  /** So many requests in 100 come up to a minute late, and so many more come both on time and then. */
+  static final int RETRIED = Integer.getInteger("retried", 0);
+
+  static final int TWICE = Integer.getInteger("twice", 0);
 
   /** "write" stops after the history and keeps its files; "read" starts from such files. */
   static final String FILES = System.getProperty("files", "");
@@ -172,7 +179,7 @@ public final class StoreBench {
         List.of(ROWS[0], ADD_NANOS[0], FOLD_NANOS, SEAL_NANOS).forEach(LongAdder::reset);
       }
       for (Tile tile : tiles) {
-        Rows rows = tile.rowsUntil(ORIGIN + at);
+        Rows rows = tile.arrivalsUntil(ORIGIN + at);
         long start = THREAD.getCurrentThreadCpuTime();
         tile.store.add(at, List.of(rows));
         long added = THREAD.getCurrentThreadCpuTime();
@@ -286,6 +293,8 @@ public final class StoreBench {
     final Text text = new Text();
     final Random random = new Random(3);
     Future<?> sealing = CompletableFuture.completedFuture(null);
+    final PriorityQueue<Map.Entry<Long, Rows>> requests = new PriorityQueue<>(Map.Entry.comparingByKey());
+    long sentMillis;
     long next;
 
     Tile(int number, Box box, Stores stores) {
@@ -298,6 +307,30 @@ public final class StoreBench {
       var area = new io.gridfold.bench.workload.Box(box.lonFromE7(), box.latFromE7(), box.lonUntilE7(), box.latUntilE7());
       indexes = IntStream.range(0, CARS).filter(i -> FLEET.car(WORLD, i).reach().getLast().overlaps(area)).toArray();
       cars = Arrays.stream(indexes).mapToObj(i -> FLEET.car(WORLD, i)).toArray(Car[]::new);
+    }
+
+    /** The same in the tile's shares of requests, which overtake each other by a beat. */
+    Rows arrivalsUntil(long millis) {
+      Rows due = rowsUntil(millis);
+      for (int from = 0; from < due.size(); from += 1_000 / TILES) {
+        var request = new RowsBuilder(0);
+        request.add(due, from, Math.min(due.size(), from + 1_000 / TILES));
+        long sent = sentMillis + (millis - sentMillis) * from / due.size() - random.nextInt(20);
+        int luck = random.nextInt(100);
+        if (luck >= RETRIED) {
+          requests.add(Map.entry(sent, request.build()));
+        }
+        if (luck < RETRIED + TWICE) {
+          requests.add(Map.entry(millis + random.nextInt(60_000), request.build()));
+        }
+      }
+      sentMillis = millis;
+      var rows = new RowsBuilder(due.size());
+      while (!requests.isEmpty() && requests.peek().getKey() <= millis) {
+        Rows request = requests.remove().getValue();
+        rows.add(request, 0, request.size());
+      }
+      return rows.build();
     }
 
     /** The readings that are due, and repeats of some from the last two periods. */
