@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
  * Where a slab's file has its sensors: each cell's codes, in blocks that a {@link SensorReader}
  * unpacks, and the ids of the codes that no earlier file of the slab has. Any thread may call it.
  *
+ * @param hasWaypoints false in format 1
  * @param cellsAt the offset of two ints for each cell: its rows before the file, and its first
  *     block
  * @param blocksAt the offset of the blocks' offsets, and of their end
@@ -17,6 +18,7 @@ import java.lang.foreign.MemorySegment;
  * @param hashAfter what the slab's next file has there
  */
 record FileSensors(
+    boolean hasWaypoints,
     long cellsAt,
     long blocksAt,
     long idsAt,

@@ -8,8 +8,9 @@ import java.util.Arrays;
  * time. So a row mostly names an earlier row with its sensor, by how far that is from the row after
  * the one that was last named.
  *
- * <p>Bits run from the lowest of each byte. A block begins with the width of a code in 5 bits, and
- * an order k in 4. Each row is then one of:
+ * <p>Bits run from the lowest of each byte. A block begins with a word: the width of a code in 5
+ * bits, an order k in 4, and its number of waypoints. A {@link #waypoint} is a word with the state
+ * before row 128, 256 and so on. Format 1 has only the first 9 bits. Each row is then one of:
  *
  * <ul>
  *   <li>1, and that distance: zigzagged, in exponential Golomb code of order k;
@@ -17,21 +18,32 @@ import java.util.Arrays;
  *   <li>0, 0, and a code.
  * </ul>
  *
- * <p>It unpacks a block only as far as it must, and can go on from there. One thread uses it.
+ * <p>A range of rows is unpacked from its block's beginning, or from where the last ended. A single
+ * row is traced back through the rows that it names, each from its waypoint. One thread uses it.
  */
 final class SensorReader {
   static final int BLOCK_ROWS = 16_384;
   static final int WIDTH_BITS = 5;
   static final int ORDER_BITS = 4;
+  static final int WAYPOINT_ROWS = 128;
+
+  /** A waypoint's bits for a bit of the block, and for a row. */
+  private static final int BIT_BITS = 20;
+
+  private static final int ROW_BITS = 14;
 
   private final FileSensors sensors;
   private final Space file;
 
-  /** The block in hand, its rows that have been unpacked, and the state after those. */
+  /** The block in hand, and the codes of its rows that have been unpacked. */
   private long block = -1;
 
   private int[] codes = {};
   private int rows;
+
+  /** The block's first bits, and the state after the last row that was read. */
+  private int header;
+
   private int bit;
   private int lastCode;
   private int lastNamed;
@@ -39,6 +51,11 @@ final class SensorReader {
   SensorReader(FileSensors sensors, Space file) {
     this.sensors = sensors;
     this.file = file;
+  }
+
+  /** The last two are -1 if no row has yet been named, or no code given. */
+  static long waypoint(int bit, int lastNamed, int lastCode) {
+    return ((lastCode + 1L) << ROW_BITS | (lastNamed + 1)) << BIT_BITS | bit;
   }
 
   /** Gives the codes of a range of a cell's rows, as {@link Bins#rowsOfCell} counts them. */
@@ -49,54 +66,108 @@ final class SensorReader {
       int row = (next - first) % BLOCK_ROWS;
       long number = (entry >> Integer.SIZE) + (next - first) / BLOCK_ROWS;
       count = Math.min(until - next, BLOCK_ROWS - row);
-      if (number != block) {
-        block = number;
-        rows = 0;
-        bit = WIDTH_BITS + ORDER_BITS;
-        lastCode = -1;
-        lastNamed = -1;
+      if (count == 1 && sensors.hasWaypoints()) {
+        into[at + next - from] = trace(number, row);
+      } else {
+        unpack(number, row + count);
+        System.arraycopy(codes, row, into, at + next - from, count);
       }
-      if (rows < row + count) {
-        unpack(FileSensors.listed(file, sensors.blocksAt(), number), row + count);
-      }
-      System.arraycopy(codes, row, into, at + next - from, count);
     }
   }
 
-  private void unpack(long address, int untilRow) {
-    if (codes.length < untilRow) {
-      codes = Arrays.copyOf(codes, Math.max(untilRow, 2 * codes.length));
+  private void unpack(long number, int untilRow) {
+    if (number == block && rows >= untilRow) {
+      return;
     }
+    long address = FileSensors.listed(file, sensors.blocksAt(), number);
+    if (number != block) {
+      block = number;
+      rows = 0;
+      header = Memory.getShort(address) & 0xFFFF;
+      goTo(beginning());
+    }
+    makeRoom(untilRow);
     int[] found = codes;
-    int width = Memory.getInt(address) & ~(-1 << WIDTH_BITS);
-    int order = (Memory.getInt(address) >> WIDTH_BITS) & ~(-1 << ORDER_BITS);
+    readRows(address, rows, untilRow);
+    for (int row = rows; row < untilRow; row++) {
+      int own = found[row];
+      found[row] = found[row ^ ((row ^ ~own) & (own >> 31))];
+    }
+    rows = untilRow;
+  }
+
+  private int trace(long number, int row) {
+    long start = Space.FILE + file.getLong(Space.FILE + sensors.blocksAt() + Long.BYTES * number);
+    long end =
+        Space.FILE + file.getLong(Space.FILE + sensors.blocksAt() + Long.BYTES * (number + 1));
+    block = -1;
+    header = file.getInt(start);
+    makeRoom(WAYPOINT_ROWS);
+    int found = ~row;
+    while (found < 0) {
+      int waypoint = ~found / WAYPOINT_ROWS;
+      int count = ~found % WAYPOINT_ROWS + 1;
+      goTo(waypoint == 0 ? beginning() : file.getLong(start + (long) Long.BYTES * waypoint));
+      long from = start + (bit >> 3);
+      long until =
+          waypoint == waypoints()
+              ? end
+              : start + (bitOf(file.getLong(start + Long.BYTES * (waypoint + 1L))) >> 3) + 1;
+      readRows(file.at(from, until - from) - (bit >> 3), 0, count);
+      found = codes[count - 1];
+    }
+    return found;
+  }
+
+  private int waypoints() {
+    return header >> (WIDTH_BITS + ORDER_BITS);
+  }
+
+  private long beginning() {
+    return waypoint(
+        sensors.hasWaypoints() ? Long.SIZE * (1 + waypoints()) : WIDTH_BITS + ORDER_BITS, -1, -1);
+  }
+
+  private static int bitOf(long waypoint) {
+    return (int) waypoint & ~(-1 << BIT_BITS);
+  }
+
+  private void goTo(long waypoint) {
+    bit = bitOf(waypoint);
+    lastNamed = ((int) (waypoint >> BIT_BITS) & ~(-1 << ROW_BITS)) - 1;
+    lastCode = (int) (waypoint >>> (BIT_BITS + ROW_BITS)) - 1;
+  }
+
+  private void makeRoom(int count) {
+    if (codes.length < count) {
+      codes = Arrays.copyOf(codes, Math.max(count, 2 * codes.length));
+    }
+  }
+
+  /**
+   * Puts the next rows in a range of the codes. One that names a row gets that row's complement.
+   */
+  private void readRows(long address, int from, int until) {
+    int[] found = codes;
+    int width = header & ~(-1 << WIDTH_BITS);
+    int order = (header >> WIDTH_BITS) & ~(-1 << ORDER_BITS);
     int at = bit;
     int code = lastCode;
     int named = lastNamed;
-    for (int row = rows; row < untilRow; ) {
+    // It has no branch, since the kinds of row alternate at random.
+    for (int row = from; row < until; row++) {
       long next = Memory.getLong(address + (at >> 3)) >>> (at & 7);
-      if (order == 0 && (next & 3) == 3) {
-        // A run of rows that name the next row is a run of ones.
-        int run = Math.min(untilRow - row, Long.numberOfTrailingZeros(~next) / 2);
-        for (int i = 0; i < run; i++) {
-          found[row++] = found[++named];
-        }
-        at += 2 * run;
-      } else if ((next & 1) != 0) {
-        int zeros = Long.numberOfTrailingZeros(next >>> 1);
-        int top = 1 << (zeros + order);
-        int distance = (((int) (next >>> (zeros + 2)) & (top - 1)) | top) - (1 << order);
-        named += 1 + ((distance >>> 1) ^ -(distance & 1));
-        found[row++] = found[named];
-        at += 2 + 2 * zeros + order;
-      } else {
-        int follows = -((int) (next >> 1) & 1);
-        code = ((code + 1) & follows) | ((int) (next >>> 2) & ~(-1 << width) & ~follows);
-        found[row++] = code;
-        at += 2 + (width & ~follows);
-      }
+      int names = -((int) next & 1);
+      int follows = -((int) (next >> 1) & 1);
+      int zeros = Long.numberOfTrailingZeros(next >>> 1);
+      at += 2 + (((2 * zeros + order) & names) | (width & ~(follows | names)));
+      int top = 1 << (zeros + order);
+      int distance = (((int) (next >>> (zeros + 2)) & (top - 1)) | top) - (1 << order);
+      named += (1 + ((distance >>> 1) ^ -(distance & 1))) & names;
+      int given = ((code + 1) & follows) | ((int) (next >>> 2) & ~(-1 << width) & ~follows);
+      code = (code & names) | (given & ~names);
+      found[row] = (~named & names) | (given & ~names);
     }
-    rows = untilRow;
     bit = at;
     lastCode = code;
     lastNamed = named;

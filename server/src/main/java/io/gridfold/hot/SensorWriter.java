@@ -2,12 +2,14 @@ package io.gridfold.hot;
 
 import static io.gridfold.hot.SensorReader.BLOCK_ROWS;
 import static io.gridfold.hot.SensorReader.ORDER_BITS;
+import static io.gridfold.hot.SensorReader.WAYPOINT_ROWS;
 import static io.gridfold.hot.SensorReader.WIDTH_BITS;
 import static io.gridfold.kernel.Packed.bitsOf;
 
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Rows;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /** Writes a file's {@link FileSensors}. The thread that makes it uses it, once. */
@@ -32,12 +34,17 @@ final class SensorWriter {
   private final int[] distances;
   private final int[] firsts;
 
+  /** The state after each row that has a waypoint behind it, but for the bit. */
+  private final int[] lastNamed;
+
+  private final int[] lastCodes;
+
   /**
    * The last row of some code with each hash. A code that has lost its slot only takes more bits.
    */
   private final char[] lastRows;
 
-  /** Strings of bits, each followed by a byte with its length, and the same end to end. */
+  /** Strings of bits, each followed by a byte with its length, and the whole block. */
   private final long[] strings;
 
   private final long[] words;
@@ -50,8 +57,10 @@ final class SensorWriter {
     distances = new int[codes.length];
     firsts = new int[codes.length];
     lastRows = new char[SLOTS_A_ROW * Integer.highestOneBit(codes.length)];
-    strings = new long[1 + codes.length];
-    words = new long[strings.length];
+    lastNamed = new int[Math.ceilDiv(codes.length, WAYPOINT_ROWS)];
+    lastCodes = new int[lastNamed.length];
+    strings = new long[codes.length];
+    words = new long[1 + lastNamed.length + strings.length];
   }
 
   /** Writes those of a version's bins from one on. */
@@ -65,6 +74,7 @@ final class SensorWriter {
         0, Math.ceilDiv(numbering.endCode() - numbering.firstCode(), IDS_A_STEP), this::writeIds);
     long idsAt = put(groups.add(out.offset()));
     return new FileSensors(
+        true,
         cellsAt,
         blocksAt,
         idsAt,
@@ -110,13 +120,13 @@ final class SensorWriter {
       int number = distances[row] + (1 << order);
       int low = bitsOf(number) - 1;
       int zeros = low - order;
-      strings[1 + row] =
+      strings[row] =
           string(((long) (number ^ 1 << low) << 1 | 1) << (zeros + 1) | 1, 2 + zeros + low);
     }
-    strings[0] = string(order << WIDTH_BITS | giveCodes(count), WIDTH_BITS + ORDER_BITS);
+    int width = giveCodes(count);
     blocks.add(out.offset());
     blockCount++;
-    putStrings(1 + rows);
+    putBlock(rows, order, width);
     Turn.giveWay();
   }
 
@@ -134,6 +144,7 @@ final class SensorWriter {
       distances[row] = (distance << 1) ^ (distance >> 31);
       firsts[count] = row;
       count += 1 + found;
+      lastNamed[row / WAYPOINT_ROWS] = named;
     }
     return count;
   }
@@ -146,9 +157,11 @@ final class SensorWriter {
       union |= codes[firsts[i]];
     }
     int width = bitsOf(union);
+    Arrays.fill(lastCodes, -1);
     for (int i = 0, last = -1; i < count; last = codes[firsts[i++]]) {
       long code = codes[firsts[i]];
-      strings[1 + firsts[i]] = code == last + 1 ? string(2, 2) : string(code << 2, 2 + width);
+      strings[firsts[i]] = code == last + 1 ? string(2, 2) : string(code << 2, 2 + width);
+      lastCodes[firsts[i] / WAYPOINT_ROWS] = (int) code;
     }
     return width;
   }
@@ -173,10 +186,26 @@ final class SensorWriter {
     return best;
   }
 
-  private void putStrings(int count) {
-    long word = 0;
-    int at = 0;
-    for (int i = 0; i < count; i++) {
+  private void putBlock(int rows, int order, int width) {
+    int waypoints = (rows - 1) / WAYPOINT_ROWS;
+    words[0] = ((long) waypoints << ORDER_BITS | order) << WIDTH_BITS | width;
+    int at = Long.SIZE * (1 + waypoints);
+    words[at >> 6] = 0;
+    for (int i = 0, code = -1; i <= waypoints; i++) {
+      if (i > 0) {
+        code = lastCodes[i - 1] < 0 ? code : lastCodes[i - 1];
+        words[i] = SensorReader.waypoint(at, lastNamed[i - 1], code);
+      }
+      at = putStrings(WAYPOINT_ROWS * i, Math.min(rows, WAYPOINT_ROWS * (i + 1)), at);
+    }
+    out.put(MemorySegment.ofArray(words), 0, Math.ceilDiv(at, Byte.SIZE));
+  }
+
+  /** Puts them end to end from a bit on, and returns the bit after them. */
+  private int putStrings(int from, int until, int firstBit) {
+    int at = firstBit;
+    long word = words[at >> 6];
+    for (int i = from; i < until; i++) {
       long next = strings[i] >>> Byte.SIZE;
       int end = at + (byte) strings[i];
       word |= next << at;
@@ -185,7 +214,7 @@ final class SensorWriter {
       at = end;
     }
     words[at >> 6] = word;
-    out.put(MemorySegment.ofArray(words), 0, Math.ceilDiv(at, Byte.SIZE));
+    return at;
   }
 
   private void writeIds(SlabAccess source, int step) {

@@ -30,11 +30,14 @@ record SlabOutline(
   static final int WORDS = 27;
 
   /** "GFSLAB", then the format version. */
-  private static final long FORMAT = 0x01_00_42_41_4C_53_46_47L;
+  private static final long FORMAT = 0x02_00_42_41_4C_53_46_47L;
+
+  private static final long FORMAT_1 = 0x01_00_42_41_4C_53_46_47L;
 
   long[] words() {
+    long format = sensors.hasWaypoints() ? FORMAT : FORMAT_1;
     return new long[] {
-      FORMAT,
+      format,
       slabMillis,
       binBits,
       depth,
@@ -60,12 +63,14 @@ record SlabOutline(
       pages,
       salt,
       digest,
-      FORMAT
+      format
     };
   }
 
   static boolean isOne(long[] words) {
-    return words.length == WORDS && words[0] == FORMAT && words[WORDS - 1] == FORMAT;
+    return words.length == WORDS
+        && (words[0] == FORMAT || words[0] == FORMAT_1)
+        && words[WORDS - 1] == words[0];
   }
 
   /** The name is for errors. */
@@ -84,6 +89,7 @@ record SlabOutline(
         (int) in.get(),
         new Extent((int) in.get(), (int) in.get(), (int) in.get(), (int) in.get()),
         new FileSensors(
+            words[0] == FORMAT,
             in.get(),
             in.get(),
             in.get(),
