@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * again at a newer cut if it gets stuck, until its time is up. Owned by the main loop.
  */
 public final class QueryGateway {
-  /** For a read that has yet to get a fresh cut. */
-  static final long NO_CUT = 0;
-
   private static final int MAX_READS = 4_096;
   private static final int HEAP_BYTES_A_SHARE = 500;
 
@@ -167,11 +164,11 @@ public final class QueryGateway {
   }
 
   private void admit(Question question) {
-    admit(question, context.nowNanos() + Tuning.REQUEST_NANOS, NO_CUT, false);
+    admit(question, context.nowNanos() + Tuning.REQUEST_NANOS, null, false);
   }
 
-  /** Takes a read, with a cut that is fresh for it or {@link #NO_CUT}. */
-  void admit(Question question, long deadlineNanos, long cut, boolean large) {
+  /** Takes a read, and goes on with its plan if it has one. */
+  void admit(Question question, long deadlineNanos, @Nullable Plan plan, boolean large) {
     var read = new Admitted(question, deadlineNanos, large);
     reads.add(read);
     if (!charge(read, read.bucketBytes)) {
@@ -180,10 +177,10 @@ public final class QueryGateway {
     }
     admittedAtNanos = context.nowNanos();
     sweeper.later();
-    if (cut == NO_CUT) {
+    if (plan == null) {
       begin(read);
     } else {
-      scatter(read, cut);
+      scatter(read, plan);
     }
   }
 
@@ -217,10 +214,10 @@ public final class QueryGateway {
   }
 
   private void begin(Admitted read) {
-    context.freshness().fresh(cut -> scatter(read, cut));
+    context.freshness().fresh(cut -> plan(read, cut));
   }
 
-  private void scatter(Admitted read, long cut) {
+  private void plan(Admitted read, long cut) {
     if (!reads.contains(read)) {
       return;
     }
@@ -229,24 +226,34 @@ public final class QueryGateway {
       return;
     }
     try {
-      List<Share> shares = read.question.plan(cut, tiles);
-      for (Share share : shares) {
-        if (context.map().gaps().hold(share.tile()) instanceof TileHold hold
-            && hold.lacksReadings()) {
-          throw new Refusal(Reason.UNAVAILABLE, Refusals.held(hold));
-        }
-      }
-      long shareBytes = (long) HEAP_BYTES_A_SHARE * Math.max(0, shares.size() - Read.SMALL_SHARES);
-      if (charge(read, read.bucketBytes + shareBytes)) {
-        var request = new Scatter.Request(read.question, read.deadlineNanos, read.large);
-        var scatter = new Scatter(context, chooser, request, cut, shares);
-        read.scatter = scatter;
-        byScatter.put(scatter.id, read);
-      }
+      scatter(read, new Plan(cut, read.question.plan(cut, tiles)));
     } catch (Refusal refusal) {
-      read.question.future().completeExceptionally(refusal);
+      refuse(read, refusal);
+    }
+  }
+
+  private void scatter(Admitted read, Plan plan) {
+    List<Share> shares = plan.shares();
+    for (Share share : shares) {
+      if (context.map().gaps().hold(share.tile()) instanceof TileHold hold
+          && hold.lacksReadings()) {
+        refuse(read, new Refusal(Reason.UNAVAILABLE, Refusals.held(hold)));
+        return;
+      }
+    }
+    long shareBytes = (long) HEAP_BYTES_A_SHARE * Math.max(0, shares.size() - Read.SMALL_SHARES);
+    if (charge(read, read.bucketBytes + shareBytes)) {
+      var request = new Scatter.Request(read.question, read.deadlineNanos, read.large);
+      var scatter = new Scatter(context, chooser, request, plan.cut(), shares);
+      read.scatter = scatter;
+      byScatter.put(scatter.id, read);
     }
     check(read);
+  }
+
+  private void refuse(Admitted read, Refusal refusal) {
+    read.question.future().completeExceptionally(refusal);
+    forget(read, Set.of());
   }
 
   private void check(Admitted read) {
@@ -257,8 +264,7 @@ public final class QueryGateway {
       forget(read, read.question.finish(scatter.id));
     } else if (scatter != null && scatter.state() == Scatter.State.REFUSED) {
       aggregator.load(scatter.large).onReplicaFull();
-      read.question.future().completeExceptionally(tooManyQueries());
-      forget(read, Set.of());
+      refuse(read, tooManyQueries());
     } else if (scatter != null && scatter.state() == Scatter.State.STUCK) {
       restartsCounter.accept(1);
       read.wasOnlyBusy = scatter.isOnlyBusy();

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where every aggregate enters. One that is small, and whose tiles are all here and need no keeper,
- * is planned and searched on the query loop that read it. Any other goes on to the {@link
- * QueryGateway}, as does one that meets any trouble. Any thread may call.
+ * is planned and searched on the query loop that read it. The {@link QueryGateway} takes any other.
+ * It also takes over the shares that the loop could not answer briefly, and keeps the query's cut,
+ * its plan and the totals so far. Any thread may call.
  */
 public final class ShortPath {
   private record Query(AggregateQuestion question, long deadlineNanos) {}
@@ -73,7 +74,7 @@ public final class ShortPath {
     if (!large && !load.isWorthPassingOn() && load.admit()) {
       loops.enter(loop -> await(loop, cuts.next(), query));
     } else {
-      passOn(query, QueryGateway.NO_CUT, large);
+      passOn(query, null, large);
     }
     return done;
   }
@@ -103,7 +104,7 @@ public final class ShortPath {
     for (Query query : waiting.queries) {
       if (ready == null) {
         load.release(false);
-        passOn(query, QueryGateway.NO_CUT, false);
+        passOn(query, null, false);
       } else if (!start(query, ready)) {
         early.add(query);
       }
@@ -115,17 +116,17 @@ public final class ShortPath {
 
   /** Returns false if the query must wait for more replicas to reach its cut. */
   private boolean start(Query query, Ready ready) {
-    List<Share> shares;
+    Plan plan;
     try {
-      shares = query.question.plan(ready.cut(), ready.map());
+      plan = new Plan(ready.cut(), query.question.plan(ready.cut(), ready.map()));
     } catch (Refusal refusal) {
       load.release(false);
       query.question.future().completeExceptionally(refusal);
       return true;
     }
-    var pins = new ArrayList<Pinned>(shares.size());
-    for (Share share : shares) {
-      if (shares.size() <= Read.SMALL_SHARES
+    var pins = new ArrayList<Pinned>(plan.shares().size());
+    for (Share share : plan.shares()) {
+      if (plan.shares().size() <= Read.SMALL_SHARES
           && ready.pinned().pin(share) instanceof Pinned pinned
           && !pinned.version().isPastItsIndex(share.clip())) {
         pins.add(pinned);
@@ -133,44 +134,40 @@ public final class ShortPath {
         return false;
       } else {
         load.release(false);
-        passOn(query, ready.cut(), false);
+        passOn(query, plan, false);
         return true;
       }
     }
-    loops.queue(() -> search(query, ready.cut(), pins));
+    loops.queue(() -> search(query, plan, pins));
     return true;
   }
 
-  private void search(Query query, long cut, List<Pinned> pins) {
+  private void search(Query query, Plan plan, List<Pinned> pins) {
     AggregateQuestion question = query.question;
     if (question.future().isDone()) {
       load.releaseAbandoned();
       return;
     }
-    long startedAtNanos = context.nowNanos();
-    int[] answered = {0};
-    boolean brief =
-        loops.runBriefly(() -> {
-          for (Pinned pinned : pins) {
-            Result result = aggregator.compute(pinned, question.parts());
-            if (result.outcome() == Outcome.DONE) {
-              question.onShare(pinned.share(), context.self(), result.totals());
-              answered[0]++;
-            }
-          }
-        });
-
-    if (answered[0] == pins.size()) {
+    List<Result> results = aggregator.searchBriefly(pins, question.parts());
+    load.release(true);
+    var unanswered = new ArrayList<Share>(0);
+    for (Share share : plan.shares()) {
+      if (share.number() < results.size()
+          && results.get(share.number()).outcome() == Outcome.DONE) {
+        question.onShare(share, context.self(), results.get(share.number()).totals());
+      } else {
+        unanswered.add(share);
+      }
+    }
+    if (unanswered.isEmpty()) {
       answeredCounter.accept(1);
       question.finish(0);
     } else {
-      passOn(query, cut, !brief);
+      passOn(query, plan.only(unanswered), results.size() < pins.size());
     }
-    load.charge(context.nowNanos() - startedAtNanos);
-    load.release(true);
   }
 
-  private void passOn(Query query, long cut, boolean large) {
-    context.loop().execute(() -> gateway.admit(query.question, query.deadlineNanos, cut, large));
+  private void passOn(Query query, @Nullable Plan plan, boolean large) {
+    context.loop().execute(() -> gateway.admit(query.question, query.deadlineNanos, plan, large));
   }
 }

@@ -97,6 +97,18 @@ public final class Aggregator {
     jobs.getOrDefault(read, List.of()).forEach(Job::end);
   }
 
+  /**
+   * Searches shares in order on the calling query loop, for as long as that stays brief. The shares
+   * that get no result belong on the threads for large queries.
+   */
+  public List<Result> searchBriefly(List<Pinned> shares, List<Buckets> parts) {
+    var results = new ArrayList<Result>(shares.size());
+    long startedAtNanos = context.nowNanos();
+    loops.runBriefly(() -> shares.forEach(pinned -> results.add(compute(pinned, parts))));
+    small.charge(context.nowNanos() - startedAtNanos);
+    return results;
+  }
+
   /** Searches one share. A damaged replica is reported, and its share is absent. */
   public Result compute(Pinned pinned, List<Buckets> parts) {
     long startedAtNanos = context.nowNanos();
@@ -184,10 +196,7 @@ public final class Aggregator {
         return;
       }
       begun.set(shares.size());
-      var results = new ArrayList<Result>(shares.size());
-      long startedAtNanos = context.nowNanos();
-      loops.runBriefly(() -> shares.forEach(pinned -> results.add(compute(pinned, read.parts()))));
-      load.charge(context.nowNanos() - startedAtNanos);
+      List<Result> results = searchBriefly(shares, read.parts());
       if (end()) {
         reply(results);
         if (results.size() < shares.size()) {
