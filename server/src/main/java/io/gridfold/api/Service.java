@@ -3,6 +3,7 @@ package io.gridfold.api;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.PieceCells;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Totals;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -122,11 +124,22 @@ public interface Service extends Changes {
   /** The homes that a box meets, as far as this node knows. Only speed rests on them. */
   @Nullable Homes homes(String dataset, Box box);
 
-  /** Opens the selected readings in some disjoint boxes, at a fresh cut, for one region at most. */
-  CompletableFuture<Export> export(String dataset, List<Box> boxes, Selection selection);
+  /** Opens the readings that a scan wants of some disjoint boxes, at a fresh cut. */
+  CompletableFuture<Export> export(String dataset, List<Box> boxes, Scan scan);
 
-  /** Opens every reading of every dataset, at one fresh cut. */
-  CompletableFuture<Export> exportAll();
+  default CompletableFuture<Export> export(String dataset, List<Box> boxes, Selection selection) {
+    return export(dataset, boxes, Scan.of(selection));
+  }
+
+  /**
+   * The same for all of every dataset. A given cut is refused as outdated unless it is still held,
+   * as it is while a part of a backup reads it, and for half a minute after.
+   */
+  CompletableFuture<Export> exportAll(Scan scan, OptionalLong cut);
+
+  default CompletableFuture<Export> exportAll() {
+    return exportAll(Scan.ALL, OptionalLong.empty());
+  }
 
   CompletableFuture<Catalog> datasets();
 

@@ -1,9 +1,8 @@
 package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Cuts;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;
-import io.gridfold.walk.RowFilter;
 import java.util.Iterator;
 
 /** Some of a tile's readings, none of which is in another part. Any thread may read it. */
@@ -12,13 +11,13 @@ public sealed interface Part extends RunSource permits Run, Tail {
   long lastCut();
 
   /**
-   * The rows in a box whose cuts are after one, in small batches, some of which may be empty. It
-   * may leave out rows that the filter does not take.
+   * The rows in a box whose cuts are after the scan's, in small batches, some of which may be
+   * empty. It may leave out other rows that the scan does not want.
    */
-  Iterator<StoredRows> scan(Box box, RowFilter filter, long sinceCut);
+  Iterator<StoredRows> scan(Box box, Scan scan);
 
   default Iterator<StoredRows> scan(Box box) {
-    return scan(box, RowFilter.NONE, Cuts.EVER);
+    return scan(box, Scan.ALL);
   }
 
   /** Marks the arrivals that this part holds. Only the tile's writer calls it. */

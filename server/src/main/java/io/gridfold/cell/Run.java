@@ -6,7 +6,7 @@ import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Cuts;
-import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.reading.Totals;
 import io.gridfold.walk.RowFilter;
@@ -16,11 +16,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -370,18 +368,11 @@ public final class Run implements Part, RunSource.Stored, Mappable {
   }
 
   @Override
-  public Iterator<StoredRows> scan(Box box, RowFilter rowFilter, long sinceCut) {
-    var leaves = new Leaves(this, box, rowFilter);
-    var sensor = new Dictionary.Reader();
-    if (leaves.isDone() || lastCut <= sinceCut) {
-      return Collections.emptyIterator();
-    }
-    sensors().announce();
-    long[] cuts = layerTable();
-    return Stream.generate(leaves::next)
-        .takeWhile(Objects::nonNull)
-        .map(leaf -> rowsIn(Objects.requireNonNull(leaf), box, cuts, sinceCut, sensor))
-        .iterator();
+  public Iterator<StoredRows> scan(Box box, Scan scan) {
+    var leaves = new Leaves(this, box, RowFilter.of(scan.selection()));
+    return leaves.isDone() || lastCut <= scan.sinceCut()
+        ? Collections.emptyIterator()
+        : new RunScan(sensors(), layerTable(), box, scan).of(leaves);
   }
 
   @Override
@@ -422,32 +413,6 @@ public final class Run implements Part, RunSource.Stored, Mappable {
         }
       }
     }
-  }
-
-  private StoredRows rowsIn(
-      Leaf leaf, Box box, long[] cuts, long sinceCut, Dictionary.Reader sensor) {
-    long[] lons = leaf.decode(Leaf.LON);
-    long[] values = leaf.decode(Leaf.VALUE);
-    long[] lats = leaf.decode(Leaf.LAT);
-    long[] times = leaf.decode(Leaf.TIME);
-    long[] codes = leaf.decode(Leaf.SENSOR);
-    long[] tags = leaf.decode(Leaf.TAG);
-    long[] layerOf = leaf.decode(Leaf.LAYER);
-    var found = new RowsBuilder(leaf.rows());
-    var foundCuts = new Cuts.Builder();
-    for (int row = 0; row < leaf.rows(); row++) {
-      int lon = (int) lons[row];
-      int lat = (int) lats[row];
-      long cut = cuts[(int) layerOf[row]];
-      if (cut > sinceCut && box.contains(lon, lat, times[row])) {
-        sensor.seek(sensors(), (int) codes[row]);
-        found.add(
-            sensor.bytes(), sensor.from(), sensor.length(), times[row], lat, lon, values[row]);
-        found.tagLast((int) tags[row]);
-        foundCuts.add(cut, 1);
-      }
-    }
-    return new StoredRows(found.build(), foundCuts.build());
   }
 
   long firstSlabNumber() {

@@ -4,8 +4,8 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;
-import io.gridfold.walk.RowFilter;
 import io.gridfold.walk.Walk;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -132,8 +132,8 @@ public final class Tail implements Part {
   }
 
   @Override
-  public Iterator<StoredRows> scan(Box box, RowFilter filter, long sinceCut) {
-    return scanFrom(0, box, sinceCut);
+  public Iterator<StoredRows> scan(Box box, Scan scan) {
+    return scanFrom(0, box, scan.sinceCut());
   }
 
   /** As {@link #scan}, for the readings from one row on. */

@@ -2,6 +2,7 @@ package io.gridfold.hot;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.reading.Totals;
 import io.gridfold.walk.Walk;
@@ -15,9 +16,14 @@ public final class TileSlab {
    * @param finished whether it takes no more bins
    */
   public record At(TileSlab slab, SlabVersion rows, CutsByTime cuts, boolean finished) {
-    /** Its rows in a box that may have come after a cut, in small batches. */
-    Iterator<StoredRows> scan(Box box, long sinceCut) {
-      return StoredRows.of(rows.scan(box.intersect(cuts.since(sinceCut))), cuts::label);
+    /** Its rows in a box that a scan may want, in small batches. */
+    Iterator<StoredRows> scan(Box box, Scan scan) {
+      SlabScan columns = rows.columns(box.intersect(cuts.since(scan.sinceCut())));
+      return StoredRows.of(
+          scan.sensorBytes() instanceof byte[] sensor
+              ? new OneSensorsRows(columns, sensor)
+              : new ScannedRows(columns),
+          cuts::label);
     }
 
     public boolean isAllInFiles() {

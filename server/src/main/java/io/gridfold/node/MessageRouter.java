@@ -121,9 +121,12 @@ record MessageRouter(
       case IntakeMessage.ChunkStored stored -> roles.writers.onStored(from, stored);
       case IntakeMessage.FetchChunks fetch -> roles.intake.onFetch(from, fetch);
       case MergeMessage.Pull pull -> roles.slices.onPull(from, pull);
-      case TileMessage.EndRead end -> roles.reads.onEnd(from, end.read());
-      case TileMessage.KeepRead keep -> roles.reads.onKeep(from, keep.read());
-      case TileMessage.NextPage ask -> roles.reads.onNextPage(from, ask);
+      case TileMessage.EndRead end -> roles.reads.onEnd(end.read());
+      case TileMessage.HoldScans ask -> roles.scans.onHold(from, ask);
+      case TileMessage.ScansHeld held -> roles.exports.onHeld(from, held);
+      case TileMessage.KeepScans keep -> roles.scans.onKeep(from, keep);
+      case TileMessage.EndScans end -> roles.scans.onEnd(from, end.read());
+      case TileMessage.NextPage ask -> roles.scans.onNextPage(from, ask);
       case TileMessage.Verify verify -> roles.tiles.verify(verify.tiles());
       case ControlMessage.AskReach ask -> sequencer.onAskReach(from, ask);
       case ControlMessage.TellReach tell -> sequencer.onTellReach(from, tell);

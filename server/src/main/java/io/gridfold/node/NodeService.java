@@ -15,11 +15,12 @@ import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.Selection;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.Tags;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -193,18 +194,18 @@ final class NodeService implements Service {
   }
 
   @Override
-  public CompletableFuture<Export> export(String dataset, List<Box> boxes, Selection selection) {
-    return onLoop((node, done) -> node.roles.queries.export(dataset, boxes, selection, done));
+  public CompletableFuture<Export> export(String dataset, List<Box> boxes, Scan scan) {
+    return onLoop((node, done) -> node.roles.exports.export(dataset, boxes, scan, done));
   }
 
   @Override
-  public CompletableFuture<Export> exportAll() {
-    return onLoop((node, done) -> node.roles.queries.exportAll(done));
+  public CompletableFuture<Export> exportAll(Scan scan, OptionalLong cut) {
+    return onLoop((node, done) -> node.roles.exports.exportAll(scan, cut, done));
   }
 
   @Override
   public CompletableFuture<Catalog> datasets() {
-    return onLoop((node, done) -> node.roles.queries.catalog(done));
+    return onLoop((node, done) -> node.roles.exports.catalog(done));
   }
 
   @Override

@@ -19,10 +19,11 @@ import io.gridfold.ledger.Relays;
 import io.gridfold.merge.MergeWorker;
 import io.gridfold.merge.Shuffle;
 import io.gridfold.merge.SliceServer;
+import io.gridfold.query.ExportGateway;
 import io.gridfold.query.QueryGateway;
 import io.gridfold.query.ShortPath;
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Selection;
+import io.gridfold.reading.Scan;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.store.Stores;
 import io.gridfold.tile.Aggregator;
@@ -30,6 +31,7 @@ import io.gridfold.tile.CopyServer;
 import io.gridfold.tile.ProgressReports;
 import io.gridfold.tile.ReadServer;
 import io.gridfold.tile.Rehearsal;
+import io.gridfold.tile.Scans;
 import io.gridfold.tile.TileFolders;
 import io.gridfold.tile.TileMessage;
 import io.gridfold.tile.Tiles;
@@ -57,6 +59,8 @@ final class Roles {
   final SliceServer slices;
 
   final ReadServer reads;
+  final Scans scans;
+  final ExportGateway exports;
   final ProgressReports progress;
   final CopyServer copies;
   final Rehearsal rehearsal;
@@ -100,12 +104,15 @@ final class Roles {
     rehearsal = new Rehearsal(context, tiles, reads.aggregator());
     queries = new QueryGateway(context, tiles, reads.aggregator());
     aggregates = new ShortPath(context, reads, queries);
+    scans = new Scans(context, tiles);
+    exports = new ExportGateway(context, queries);
     heart = new Heart(context, relays, tiles, intake, sampler, reserve, ledgerCaughtUp, raftIsBusy);
   }
 
   void start(List<TileFolders.Found> folders) {
     reserve.start();
     tiles.start(folders);
+    scans.start();
     intake.start();
     heart.start();
   }
@@ -133,7 +140,7 @@ final class Roles {
 
   private CompletableFuture<Export> export(String dataset, List<Box> boxes) {
     var future = new CompletableFuture<Export>();
-    queries.export(dataset, boxes, Selection.ALL, future);
+    exports.export(dataset, boxes, Scan.ALL, future);
     return future;
   }
 }

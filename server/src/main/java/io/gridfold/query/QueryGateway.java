@@ -1,6 +1,5 @@
 package io.gridfold.query;
 
-import io.gridfold.api.Export;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.api.Service;
@@ -15,7 +14,6 @@ import io.gridfold.ledger.TileHold;
 import io.gridfold.peer.Peers;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
-import io.gridfold.reading.Selection;
 import io.gridfold.tile.Aggregator;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Results;
@@ -26,7 +24,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +76,7 @@ public final class QueryGateway {
   private final Set<Admitted> reads = new LinkedHashSet<>();
   private final Map<Long, Admitted> byScatter = new HashMap<>();
   private final Pacer sweeper;
-  private final LongConsumer restartsCounter;
+  final LongConsumer restartsCounter;
   private volatile @Nullable TileMap map;
   private long admittedBytes;
   private long admittedAtNanos;
@@ -102,34 +99,6 @@ public final class QueryGateway {
   static Refusal tooManyQueries() {
     return new Refusal(
         Reason.OVERLOADED, "queries are arriving faster than the cluster can answer them");
-  }
-
-  public void export(
-      String dataset, List<Box> boxes, Selection selection, CompletableFuture<Export> done) {
-    admit(new ScanQuestion(context, map -> List.of(map.dataset(dataset)), boxes, selection, done));
-  }
-
-  public void exportAll(CompletableFuture<Export> done) {
-    exportAll(List.of(Box.ALL), done);
-  }
-
-  /** The datasets at a fresh cut, which is an export of no boxes. */
-  public void catalog(CompletableFuture<Service.Catalog> done) {
-    var opened = new CompletableFuture<Export>();
-    context
-        .loop()
-        .after(
-            opened,
-            export -> {
-              export.close();
-              done.complete(export.catalog());
-            },
-            done::completeExceptionally);
-    exportAll(List.of(), opened);
-  }
-
-  private void exportAll(List<Box> boxes, CompletableFuture<Export> done) {
-    admit(new ScanQuestion(context, TileMap::datasets, boxes, Selection.ALL, done));
   }
 
   public void onResults(NodeId from, Results results) {
@@ -156,15 +125,22 @@ public final class QueryGateway {
     return known;
   }
 
+  /** Null unless no running node has some readings of one of the tiles. */
+  @Nullable Refusal whyLost(List<Share> shares) {
+    for (Share share : shares) {
+      if (context.map().gaps().hold(share.tile()) instanceof TileHold hold
+          && hold.lacksReadings()) {
+        return new Refusal(Reason.UNAVAILABLE, Refusals.held(hold));
+      }
+    }
+    return null;
+  }
+
   /** By the map of the last query. Any thread may ask. */
   public Service.Homes homes(String dataset, Box box) {
     return new Service.Homes(
         context.self().name(),
         map instanceof TileMap known ? known.homes(dataset, box) : List.of());
-  }
-
-  private void admit(Question question) {
-    admit(question, context.nowNanos() + Tuning.REQUEST_NANOS, null, false);
   }
 
   /** Takes a read, and goes on with its plan if it has one. */
@@ -234,12 +210,9 @@ public final class QueryGateway {
 
   private void scatter(Admitted read, Plan plan) {
     List<Share> shares = plan.shares();
-    for (Share share : shares) {
-      if (context.map().gaps().hold(share.tile()) instanceof TileHold hold
-          && hold.lacksReadings()) {
-        refuse(read, new Refusal(Reason.UNAVAILABLE, Refusals.held(hold)));
-        return;
-      }
+    if (whyLost(shares) instanceof Refusal refusal) {
+      refuse(read, refusal);
+      return;
     }
     long shareBytes = (long) HEAP_BYTES_A_SHARE * Math.max(0, shares.size() - Read.SMALL_SHARES);
     if (charge(read, read.bucketBytes + shareBytes)) {

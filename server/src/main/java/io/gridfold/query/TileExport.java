@@ -3,86 +3,103 @@ package io.gridfold.query;
 import io.gridfold.api.Export;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
-import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Dataset;
 import io.gridfold.peer.BulkCalls;
-import io.gridfold.reading.Rows;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;
-import io.gridfold.tile.TileMessage.EndRead;
-import io.gridfold.tile.TileMessage.KeepRead;
-import io.gridfold.tile.TileMessage.NextPage;
-import io.gridfold.tile.TileMessage.ScanPage;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads an export's open scans, one after another. Replicas order their rows differently, so if one
- * is lost midway the export fails. Any thread may call; its state is owned by the main loop.
+ * Reads an export's shares, and keeps them held meanwhile. Any thread may call; its state is owned
+ * by the main loop.
  */
-final class TileExport implements Export {
-  private static final long KEEP_NANOS = 8 * Tuning.SECONDS;
+final class TileExport implements Export, ShareReader.Listener {
+  private static final long KEEP_NANOS = 4 * Tuning.SECONDS;
   private static final long IDLE_NANOS = 60 * Tuning.SECONDS;
-  private static final int TRIES = 4;
 
-  /** A page ends within 5 seconds, as every request does, however its tries divide them. */
+  /** A page ends within 5 seconds, as every request does, if need be with no rows. */
   private static final long PAGE_NANOS = 4_200 * Tuning.MILLIS;
 
-  /** A scan that a node has opened. */
-  record Scan(int share, String dataset, NodeId node) {}
+  /** So many shares are read at once, where they need little memory for {@link SentRows}. */
+  private static final int MOST_READERS = 4;
 
   private final Context context;
-  private final BulkCalls pages;
-  private final long read;
+  private final ScanHolders holders;
+  private final Scan scan;
   private final Service.Catalog catalog;
-  private final ArrayDeque<Scan> scans;
-  private final Set<NodeId> nodes = new LinkedHashSet<>();
+  private final List<Dataset> datasets;
+  private final BulkCalls pages;
   private final Pacer timer;
-  private @Nullable CompletableFuture<Optional<Page>> awaited;
-  private NodeId awaitedFrom;
+
+  /** In the order of their shares. */
+  private final List<ShareReader> readers = new ArrayList<>();
+
+  private final ArrayDeque<Page> ready = new ArrayDeque<>();
+  private CompletableFuture<Optional<Page>> awaited =
+      CompletableFuture.completedFuture(Optional.empty());
+  private @Nullable String failure;
+  private int nextShare;
   private long askedAtNanos;
 
-  /** The time that the scans took to open, until it has been counted against the first page. */
+  /** The time that it took to open, until that has been counted against the first page. */
   private long openingNanos;
 
-  private int page;
-  private long usedAtNanos;
+  private boolean hasBegun;
   private boolean closed;
 
+  /** A share's {@code part} is its place among the {@code datasets}. */
   TileExport(
-      Context context, long read, Service.Catalog catalog, List<Scan> scans, long openingNanos) {
+      Context context,
+      ScanHolders holders,
+      Scan scan,
+      Service.Catalog catalog,
+      List<Dataset> datasets,
+      long openingNanos) {
     this.context = context;
-    pages = new BulkCalls(context.loop(), context.peers());
-    timer = new Pacer(context.loop(), () -> PAGE_NANOS / 20, this::endIfLate);
-    awaitedFrom = context.self();
-    this.openingNanos = openingNanos;
-    this.read = read;
+    this.holders = holders;
+    this.scan = scan;
     this.catalog = catalog;
-    this.scans = new ArrayDeque<>(scans);
-    scans.forEach(scan -> nodes.add(scan.node));
-    usedAtNanos = context.nowNanos();
+    this.datasets = datasets;
+    this.openingNanos = openingNanos;
+    pages = new BulkCalls(context.loop(), context.peers());
+    timer = new Pacer(context.loop(), () -> PAGE_NANOS / 20, this::endPageIfLate);
+    askedAtNanos = context.nowNanos();
+    closed = holders.shares.isEmpty();
   }
 
-  /** Starts renewing the scans, and returns their nodes. */
-  Set<NodeId> keepOpen() {
+  /** Renews the holds until it ends. */
+  void keepOpen() {
+    if (closed) {
+      return;
+    }
     context
         .loop()
         .schedule(
             KEEP_NANOS,
             () -> {
-              if (context.nowNanos() - usedAtNanos > IDLE_NANOS) {
-                end();
+              if (context.nowNanos() - askedAtNanos > IDLE_NANOS) {
+                onFailure("the export was left idle for too long");
               } else if (!closed) {
-                keepOpen().forEach(node -> context.send(node, new KeepRead(read)));
+                holders.keep(
+                    isPart()
+                        ? 0
+                        : readers.isEmpty() ? nextShare : readers.getFirst().share.number());
+                keepOpen();
               }
             });
-    return nodes;
+  }
+
+  /** A part of a backup holds all of its cut for the other parts, until its holds lapse. */
+  private boolean isPart() {
+    return scan.hours() != null;
   }
 
   @Override
@@ -100,86 +117,91 @@ final class TileExport implements Export {
           askedAtNanos = context.nowNanos() - openingNanos;
           openingNanos = 0;
           timer.later();
-          fetch(future, 1);
+          goOn();
         });
     return future;
   }
 
   @Override
   public void close() {
-    context.loop().execute(this::end);
+    context.loop().execute(() -> onFailure("the export was closed"));
   }
 
-  private void fetch(CompletableFuture<Optional<Page>> future, int tries) {
-    usedAtNanos = context.nowNanos();
-    Scan scan = scans.peek();
-    if (scan == null) {
+  @Override
+  public void onRows(ShareReader reader, StoredRows rows) {
+    hasBegun = true;
+    if (reader.isDone()) {
+      readers.remove(reader);
+    }
+    ready.add(pageOf(reader, rows));
+    goOn();
+  }
+
+  @Override
+  public void onFailure(String why) {
+    if (!closed) {
+      failure = why;
       end();
-      future.complete(Optional.empty());
-    } else if (closed) {
-      future.completeExceptionally(
-          new Refusal(
-              Refusal.Reason.UNAVAILABLE, "the export was left idle for too long, or has failed"));
-    } else {
-      awaitedFrom = scan.node;
-      pages.call(
-          scan.node,
-          call -> new NextPage(call, read, scan.share, page),
-          ScanPage.class,
-          reply -> onPage(future, scan, reply, tries));
+      goOn();
     }
   }
 
-  private void onPage(
-      CompletableFuture<Optional<Page>> future, Scan scan, @Nullable ScanPage reply, int tries) {
-    if (future.isDone()) {
+  private Page pageOf(ShareReader reader, StoredRows rows) {
+    return new Page(datasets.get(reader.share.part()).name(), rows);
+  }
+
+  private void goOn() {
+    if (failure != null) {
+      awaited.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, failure));
       return;
     }
-    if (reply == null && tries < TRIES) {
-      fetch(future, tries + 1);
+    if (!awaited.isDone() && !ready.isEmpty()) {
+      awaited.complete(Optional.of(ready.remove()));
+    }
+    int width = scan.mayRepeat() || scan.sensor() != null ? MOST_READERS : 1;
+    if (awaited.isDone() && ready.size() >= width - 1) {
       return;
     }
-    if (reply == null || !reply.whole()) {
-      breakOff(future, scan.node);
-    } else if (reply.rows().length == 0) {
-      scans.remove();
-      page = 0;
-      future.complete(Optional.of(new Page(scan.dataset, Rows.NONE)));
-    } else {
-      page++;
-      awaitedFrom = context.self();
-      context
-          .loop()
-          .offload(
-              context.env().heavy(),
-              () -> StoredRows.decode(reply.rows()),
-              rows -> future.complete(Optional.of(new Page(scan.dataset, rows))));
+    while (readers.size() < width && nextShare < holders.shares.size()) {
+      var reader =
+          new ShareReader(context, holders, pages, scan, holders.shares.get(nextShare++), this);
+      reader.chooseNode(readers.stream().map(ShareReader::node).toList());
+      readers.add(reader);
+    }
+    readers.forEach(ShareReader::fetch);
+    if (readers.isEmpty() && !awaited.isDone()) {
+      end();
+      awaited.complete(Optional.empty());
     }
   }
 
-  private void endIfLate() {
-    if (awaited == null || awaited.isDone()) {
+  /** One that cannot even begin is refused, so that its client may turn to another node. */
+  private void endPageIfLate() {
+    if (awaited.isDone()) {
       return;
     }
     if (context.nowNanos() - askedAtNanos < PAGE_NANOS) {
       timer.later();
+    } else if (hasBegun) {
+      awaited.complete(Optional.of(pageOf(readers.getFirst(), StoredRows.NONE)));
     } else {
-      breakOff(awaited, awaitedFrom);
+      onFailure(
+          "node "
+              + readers.getFirst().node()
+              + " did not begin the export in time; start it again");
     }
   }
 
-  private void breakOff(CompletableFuture<Optional<Page>> future, NodeId node) {
-    end();
-    future.completeExceptionally(
-        new Refusal(
-            Refusal.Reason.UNAVAILABLE,
-            "node " + node + " was lost during the export; start it again"));
-  }
-
   private void end() {
-    if (!closed) {
-      closed = true;
-      nodes.forEach(node -> context.send(node, new EndRead(read)));
+    if (closed) {
+      return;
+    }
+    closed = true;
+    readers.forEach(ShareReader::close);
+    if (isPart()) {
+      holders.keep(0);
+    } else {
+      holders.end();
     }
   }
 }

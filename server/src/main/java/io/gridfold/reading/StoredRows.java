@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /** Rows out of a store, and by which cut each had been stored. */
 public record StoredRows(Rows rows, Cuts cuts) {
@@ -26,6 +27,19 @@ public record StoredRows(Rows rows, Cuts cuts) {
         return label.apply(batches.next());
       }
     };
+  }
+
+  /** Those of the rows that pass a test, which sees each number once, in order. */
+  public StoredRows keep(IntPredicate test) {
+    var kept = new RowsBuilder(0);
+    var keptCuts = new Cuts.Builder();
+    for (int row = 0; row < rows.size(); row++) {
+      if (test.test(row)) {
+        kept.add(rows, row);
+        keptCuts.add(cuts.ofRow(row), 1);
+      }
+    }
+    return new StoredRows(kept.build(), keptCuts.build());
   }
 
   /** For another node. These bytes are never stored. */

@@ -1,13 +1,16 @@
 package io.gridfold.store;
 
 import io.gridfold.env.Turn;
-import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
+import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.walk.RowFilter;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +19,12 @@ final class PartsCursor implements TileVersion.Cursor {
   /** A page ends, even empty, once it has left out this many times the rows that it may have. */
   private static final int MOST_LEFT_OUT = 16;
 
+  /** So it does after this many batches that had none, which may each have passed over many. */
+  private static final int MOST_EMPTY_BATCHES = 1_024;
+
   private final Segments segments;
+  private final Scan scan;
+  private final byte @Nullable [] sensor;
   private final Iterator<Supplier<Iterator<StoredRows>>> parts;
 
   private final RowFilter filter;
@@ -29,11 +37,12 @@ final class PartsCursor implements TileVersion.Cursor {
 
   private int given;
 
-  PartsCursor(Version version, Box box, RowFilter filter, long sinceCut) {
-
-    this.filter = filter;
-    segments = version.segments();
-    parts = version.scans(box, filter, sinceCut).iterator();
+  PartsCursor(Segments segments, List<Supplier<Iterator<StoredRows>>> parts, Scan scan) {
+    this.segments = segments;
+    this.parts = parts.iterator();
+    this.scan = scan;
+    sensor = scan.sensorBytes();
+    filter = RowFilter.of(scan.selection());
   }
 
   @Override
@@ -45,16 +54,23 @@ final class PartsCursor implements TileVersion.Cursor {
     var page = new RowsBuilder(0);
     var cuts = new Cuts.Builder();
     long leftOut = 0;
+    int emptyBatches = 0;
     while (page.size() < Math.max(1, maxRows)) {
-      if (given < taken.length) {
+      if (given < taken.length && taken.length == batch.rows().size()) {
+        int until = given + Math.min(taken.length - given, Math.max(1, maxRows) - page.size());
+        cuts.add(batch.cuts(), given, until);
+        page.add(batch.rows(), given, until);
+        given = until;
+      } else if (given < taken.length) {
         cuts.add(batch.cuts().ofRow(taken[given]), 1);
         page.add(batch.rows(), taken[given++]);
-      } else if (leftOut > (long) MOST_LEFT_OUT * maxRows) {
+      } else if (leftOut > (long) MOST_LEFT_OUT * maxRows || emptyBatches > MOST_EMPTY_BATCHES) {
         return new StoredRows(page.build(), cuts.build());
       } else if (batches.hasNext()) {
         Turn.giveWay();
         batch = batches.next();
-        taken = filter.select(batch.rows());
+        taken = select(batch.rows());
+        emptyBatches += taken.length == 0 ? 1 : 0;
         leftOut += batch.rows().size() - taken.length;
         given = 0;
       } else if (parts.hasNext()) {
@@ -64,5 +80,20 @@ final class PartsCursor implements TileVersion.Cursor {
       }
     }
     return page.size() == 0 ? null : new StoredRows(page.build(), cuts.build());
+  }
+
+  private int[] select(Rows rows) {
+    int[] listed = filter.select(rows);
+    int[] offsets = rows.sensorOffsets();
+    int count = 0;
+    for (int row : listed) {
+      if (scan.takesTime(rows.timeMillis()[row])
+          && (sensor == null
+              || Arrays.equals(
+                  rows.sensorBytes(), offsets[row], offsets[row + 1], sensor, 0, sensor.length))) {
+        listed[count++] = row;
+      }
+    }
+    return count == listed.length ? listed : Arrays.copyOf(listed, count);
   }
 }

@@ -3,9 +3,9 @@ package io.gridfold.store;
 import io.gridfold.env.Hold;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
-import io.gridfold.reading.Cuts;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.reading.Totals;
@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * After that, reading it may throw {@link OutdatedException}. Reading a damaged file throws {@link
  * io.gridfold.env.DamagedFileException}.
  */
-public interface TileVersion {
+public interface TileVersion extends Scannable {
   /** Pages through readings. One thread uses it at a time. */
   interface Cursor {
-    /** About this many more rows, or null after the last. Under a selection, there may be none. */
+    /** About this many more rows, or null after the last. There may be none. */
     @Nullable StoredRows nextStored(int maxRows);
 
     /** The same, without their cuts. */
@@ -43,14 +43,8 @@ public interface TileVersion {
     return false;
   }
 
-  /**
-   * Every such reading that was first stored after a cut, and perhaps some older ones. The
-   * selection has one region at most.
-   */
-  Cursor scan(Box box, Selection selection, long sinceCut);
-
   default Cursor scan(Box box, Selection selection) {
-    return scan(box, selection, Cuts.EVER);
+    return scan(box, Scan.of(selection));
   }
 
   default Cursor scan(Box box) {

@@ -11,10 +11,9 @@ import io.gridfold.piece.TilePieces;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Piece;
-import io.gridfold.reading.Selection;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.reading.Totals;
-import io.gridfold.walk.RowFilter;
 import io.gridfold.walk.Walk;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -98,18 +97,46 @@ record Version(
   }
 
   /** For each part, the rows in a box; see {@link Part#scan}. */
-  List<Supplier<Iterator<StoredRows>>> scans(Box box, RowFilter filter, long sinceCut) {
+  List<Supplier<Iterator<StoredRows>>> scans(Box box, Scan scan) {
     var scans = new ArrayList<Supplier<Iterator<StoredRows>>>();
-    segments.forEach(segment -> scans.add(() -> segment.run().scan(box, filter, sinceCut)));
-    scans.addAll(hot.scans(box, sinceCut));
-    tails.side().forEach(tail -> scans.add(() -> tail.scan(box, filter, sinceCut)));
-    tails.forEachWaiting((tail, first) -> scans.add(() -> tail.scanFrom(first, box, sinceCut)));
+    segments.forEach(segment -> scans.add(() -> segment.run().scan(box, scan)));
+    scans.addAll(hot.slabScans(box, scan));
+    scans.addAll(heapScans(box, scan));
+    return scans;
+  }
+
+  /** Those of the head and the tails. */
+  List<Supplier<Iterator<StoredRows>>> heapScans(Box box, Scan scan) {
+    var scans = new ArrayList<Supplier<Iterator<StoredRows>>>();
+    if (hot.headCut() > scan.sinceCut()) {
+      scans.add(() -> hot.scanHead(box));
+    }
+    tails.side().forEach(tail -> scans.add(() -> tail.scan(box, scan)));
+    tails.forEachWaiting(
+        (tail, first) -> scans.add(() -> tail.scanFrom(first, box, scan.sinceCut())));
     return scans;
   }
 
   @Override
-  public Cursor scan(Box box, Selection selection, long sinceCut) {
-    return new PartsCursor(this, box, RowFilter.of(selection), sinceCut);
+  public Cursor scan(Box box, Scan scan) {
+    return new PartsCursor(segments, scans(box, scan), scan);
+  }
+
+  @Override
+  public long count(Box box, long sinceCut) {
+    var totals = new Totals(1);
+    Walk walk = Walk.of(box, Buckets.of(box), totals);
+    var parts = new ArrayList<Part>();
+    segments.addDuring(box, parts);
+    parts.removeIf(part -> part.lastCut() <= sinceCut);
+    tails.side().forEach(tail -> tail.offer(0, walk));
+    tails.forEachWaiting((tail, first) -> tail.offer(first, walk));
+    return segments.read(() -> {
+      if (!parts.isEmpty()) {
+        Search.offer(parts, walk, totalsCache);
+      }
+      return totals.count(0) + hot.rowsIn(box);
+    });
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,24 +51,18 @@ final class Leases<T> {
     }
   }
 
-  /** Ends the leases that the test picks. It sees them oldest first. */
-  void endIf(BiPredicate<NodeId, T> test) {
-    endLeases((key, lease) -> test.test(key.node, lease.value));
+  void forEach(Consumer<T> action) {
+    leases.values().forEach(lease -> action.accept(lease.value));
   }
 
-  private void endLeases(BiPredicate<Key, Lease<T>> test) {
-    for (var each = leases.entrySet().iterator(); each.hasNext(); ) {
-      Map.Entry<Key, Lease<T>> next = each.next();
-      Lease<T> lease = next.getValue();
-      if (test.test(next.getKey(), lease)) {
+  private void sweep() {
+    for (var each = leases.values().iterator(); each.hasNext(); ) {
+      Lease<T> lease = each.next();
+      if (loop.nanoTime() - lease.renewedAtNanos > lifeNanos) {
         each.remove();
         onEnd.accept(lease.value);
       }
     }
-  }
-
-  private void sweep() {
-    endLeases((_, lease) -> loop.nanoTime() - lease.renewedAtNanos > lifeNanos);
     if (!leases.isEmpty()) {
       sweeper.later();
     }

@@ -5,7 +5,6 @@ import io.gridfold.env.Pacer;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.Peers;
 import io.gridfold.store.TileVersion;
-import io.gridfold.tile.TileMessage.NextPage;
 import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
@@ -40,7 +39,7 @@ public final class ReadServer {
 
   private final Context context;
   private final Tiles tiles;
-  private final Scans scans;
+
   private final Aggregator aggregator;
   private final Set<Waiting> waiting = new LinkedHashSet<>();
   private final Map<Long, Waiting> waitingByRead = new HashMap<>();
@@ -50,7 +49,7 @@ public final class ReadServer {
   public ReadServer(Context context, Tiles tiles) {
     this.context = context;
     this.tiles = tiles;
-    scans = new Scans(context, tiles);
+
     aggregator = new Aggregator(context, tiles::coldRanks);
     releaser = new Pacer(context.loop(), () -> waiting.size() * 2_000L, this::release);
     sweeper = new Pacer(context.loop(), () -> Peers.PROBE_AFTER_NANOS / 2, this::sweep);
@@ -110,18 +109,10 @@ public final class ReadServer {
     return new PinnedCut(held, awaited);
   }
 
-  public void onEnd(NodeId from, long read) {
+  public void onEnd(long read) {
     waiting.remove(waitingByRead.remove(read));
-    scans.end(from, read);
+
     aggregator.cancel(read);
-  }
-
-  public void onKeep(NodeId from, long read) {
-    scans.keep(from, read);
-  }
-
-  public void onNextPage(NodeId from, NextPage ask) {
-    scans.next(from, ask);
   }
 
   private void release() {
@@ -188,9 +179,7 @@ public final class ReadServer {
         results.add(Result.of(share, Outcome.OUTDATED));
       }
     }
-    if (read.parts().isEmpty()) {
-      scans.open(from, read.read(), pinned);
-    } else if (!pinned.isEmpty()) {
+    if (!pinned.isEmpty()) {
       aggregator.start(from, read, pinned, arrivedAtNanos + read.leftNanos());
     }
     if (!results.isEmpty()) {

@@ -1,263 +1,242 @@
 package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
-import io.gridfold.env.HeapShare;
-import io.gridfold.env.Hold;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.OutdatedException;
-import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.NodeInfo;
-import io.gridfold.reading.Selection;
 import io.gridfold.reading.StoredRows;
+import io.gridfold.store.Scannable;
+import io.gridfold.store.SpilledVersion;
 import io.gridfold.store.TileVersion;
+import io.gridfold.tile.TileMessage.HoldScans;
+import io.gridfold.tile.TileMessage.KeepScans;
 import io.gridfold.tile.TileMessage.NextPage;
 import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Result;
-import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.tile.TileMessage.ScanPage;
-import java.util.ArrayList;
-import java.util.HashMap;
+import io.gridfold.tile.TileMessage.ScanStart;
+import io.gridfold.tile.TileMessage.ScansHeld;
+import io.gridfold.tile.TileMessage.Share;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The open scans of this node's replicas, each pinning its version. Owned by the main loop. */
-final class Scans {
-  private static final Logger LOG = LoggerFactory.getLogger(Scans.class);
+/** Serves the scans of this node's replicas, each at its reader's cut. Owned by the main loop. */
+public final class Scans {
   private static final int ROW_BYTES = 40;
 
-  private static final class Scan {
-    final long openedAtNanos;
+  /** One reader's share. */
+  private static final class Held {
+    final ScanPins.Pin pin;
+    int lastCursor = -1;
+    @Nullable Paging paging;
 
-    /** The rows that were unsealed then. They stay in the heap for as long as this pins them. */
-    final long memoryBytes;
+    Held(ScanPins.Pin pin) {
+      this.pin = pin;
+    }
 
-    /** Which start of its reader opened it. */
-    final long incarnation;
+    void dropCursor() {
+      if (paging != null) {
+        paging.ended = true;
+        paging = null;
+      }
+    }
+  }
 
-    /** Null after the last page. */
-    @Nullable Pinned pinned;
+  private static final class Paging {
+    final Scannable version;
 
     /** Used by one heavy task at a time, while {@code reading}. */
-    TileVersion.@Nullable Cursor cursor;
+    final SectionCursor cursor;
 
     /** Breaks off the page that is being read. */
     volatile boolean ended;
 
-    Hold hold;
     boolean reading;
-    int page = -1;
+    int number = -1;
     long lastCall;
-    byte @Nullable [] rows;
+    ScanPage page = ScanPage.lost(0, Outcome.ABSENT);
 
-    Scan(Pinned pinned, long incarnation, long openedAtNanos, long memoryBytes) {
-      this.incarnation = incarnation;
-      this.pinned = pinned;
-      hold = pinned.version().hold();
-      this.openedAtNanos = openedAtNanos;
-      this.memoryBytes = memoryBytes;
-    }
-
-    void release() {
-      hold.close();
-      hold = Hold.NONE;
-    }
-
-    void end() {
-      ended = true;
-      release();
-    }
-
-    /** Only before its last page. */
-    int tile() {
-      return Objects.requireNonNull(pinned).share().tile();
-    }
-
-    boolean wasOpenedWith(Scan other) {
-      return Math.abs(openedAtNanos - other.openedAtNanos) < Tuning.REQUEST_NANOS;
+    Paging(Scannable version, ScanStart start) {
+      this.version = version;
+      cursor = new SectionCursor(version, start.scan(), start.boxes(), start.sectionRows());
     }
   }
 
   private final Context context;
-  private final Leases<Map<Integer, Scan>> reads;
   private final Tiles tiles;
-  private final Pacer shedder;
+  private final ScanPins pins;
+  private final Leases<NavigableMap<Integer, Held>> reads;
 
-  Scans(Context context, Tiles tiles) {
+  public Scans(Context context, Tiles tiles) {
     this.context = context;
     this.tiles = tiles;
-    shedder = new Pacer(context.loop(), () -> Tuning.SECONDS, this::shed);
-    reads =
-        new Leases<>(
-            context.loop(), 30 * Tuning.SECONDS, scans -> scans.values().forEach(Scan::end));
+    pins = new ScanPins(context, this::dropStaleCursors);
+    reads = new Leases<>(context.loop(), 30 * Tuning.SECONDS, this::letGo);
+  }
+
+  /** Deletes what a crash has left. */
+  public void start() {
+    context.env().io().execute(() -> context.env().disk().deleteIfRoom(SpilledVersion.FILE));
   }
 
   /**
    * Pins the shares at once, but says so only by way of the threads that will read them. While
-   * those wait for a disk that hangs, the gateway so turns to another replica, which it cannot do
-   * once the export has begun.
+   * those wait for a disk that hangs, the gateway so turns to another replica.
    */
-  void open(NodeId from, long read, List<Pinned> shares) {
-    var results = new ArrayList<Result>();
-    Map<Integer, Scan> scans = reads.put(from, read, new HashMap<>());
-    for (Pinned pinned : shares) {
-      long bytes =
-          tiles.follower(pinned.share().tile()) instanceof Follower follower
-              ? follower.store.size().memoryBytes() + follower.store.size().headBytes()
-              : 0;
-      try {
-        scans.computeIfAbsent(
-            pinned.share().number(),
-            _ -> new Scan(pinned, incarnation(from), context.nowNanos(), bytes));
-        results.add(Result.of(pinned.share(), Outcome.DONE));
-      } catch (OutdatedException _) {
-        results.add(Result.of(pinned.share(), Outcome.OUTDATED));
-      }
+  public void onHold(NodeId from, HoldScans ask) {
+    context
+        .feed()
+        .await(
+            ask.cut(),
+            from,
+            () -> {
+              var held = reads.put(from, ask.read(), new TreeMap<>());
+              List<Result> results =
+                  ask.shares().stream()
+                      .map(share -> Result.of(share, hold(held, ask.cut(), share)))
+                      .toList();
+              context
+                  .loop()
+                  .offload(
+                      context.env().heavy(),
+                      () -> new ScansHeld(ask.read(), results),
+                      reply -> context.send(from, reply));
+            });
+  }
+
+  public void onKeep(NodeId from, KeepScans keep) {
+    if (reads.renew(from, keep.read()) instanceof NavigableMap<Integer, Held> held) {
+      letGo(held.headMap(keep.firstShare()));
     }
-    shedder.later();
-    if (!results.isEmpty()) {
+  }
+
+  public void onEnd(NodeId from, long read) {
+    reads.end(from, read);
+  }
+
+  public void onNextPage(NodeId from, NextPage ask) {
+    var shares = reads.put(from, ask.read(), new TreeMap<>());
+    reads.renew(from, ask.read());
+    Outcome outcome =
+        ask.start() instanceof ScanStart start ? begin(shares, ask, start) : Outcome.DONE;
+    if (!(shares.get(ask.share().number()) instanceof Held held
+        && held.lastCursor == ask.cursor()
+        && held.paging instanceof Paging paging)) {
+      context.send(
+          from, ScanPage.lost(ask.call(), outcome == Outcome.DONE ? Outcome.ABSENT : outcome));
+    } else if (ask.page() == paging.number) {
+      paging.lastCall = Math.max(paging.lastCall, ask.call());
+      reply(from, paging);
+    } else if (ask.page() == paging.number + 1 && !paging.reading) {
+      paging.number++;
+      paging.lastCall = ask.call();
+      paging.reading = true;
       context
           .loop()
           .offload(
               context.env().heavy(),
-              () -> new Results(read, results, 0, tiles.coldRanks()),
-              opened -> context.send(from, opened));
-    }
-  }
-
-  void keep(NodeId from, long read) {
-    reads.renew(from, read);
-  }
-
-  void end(NodeId from, long read) {
-    reads.end(from, read);
-  }
-
-  void next(NodeId from, NextPage ask) {
-    Map<Integer, Scan> scans = reads.renew(from, ask.read());
-    Scan scan = scans == null ? null : scans.get(ask.share());
-    if (scan == null) {
-      context.send(from, new ScanPage(ask.call(), false, new byte[0]));
-    } else if (ask.page() == scan.page) {
-      scan.lastCall = Math.max(scan.lastCall, ask.call());
-      reply(from, scan);
-    } else if (ask.page() == scan.page + 1
-        && !scan.reading
-        && scan.pinned instanceof Pinned pinned) {
-      scan.page++;
-      scan.lastCall = ask.call();
-      scan.reading = true;
-      context
-          .loop()
-          .<byte @Nullable []>offload(
-              context.env().heavy(),
-              () -> readUntilEnded(scan, pinned),
-              rows -> {
-                scan.reading = false;
-                scan.rows = rows;
-                if (rows != null && rows.length == 0) {
-                  scan.pinned = null;
-                  scan.cursor = null;
-                  scan.release();
-                }
-                reply(from, scan);
+              () -> read(held.pin, paging),
+              page -> {
+                paging.reading = false;
+                paging.page = page;
+                reply(from, paging);
               });
     }
   }
 
-  /**
-   * Slow reads of different cuts each keep other rows in the heap. The oldest may finish, and so
-   * may those that fit beside it in an eighth of the heap or are small, as a hand-over is. Scans of
-   * a tile that were opened together pin the same rows, which count once. Those of a node that is
-   * down or has restarted come last, so that they break no other.
-   */
-  private void shed() {
-    long[] keptBytes = {0};
-    long shareBytes = context.tuning().bytesFor(HeapShare.EXPORTS);
-    var countedByTile = new HashMap<Integer, List<Scan>>();
-    Predicate<Map<Integer, Scan>> overflows =
-        scans -> {
-          shedder.later();
-          var own =
-              scans.values().stream()
-                  .filter(this::isLingering)
-                  .filter(scan ->
-                      countedByTile.getOrDefault(scan.tile(), List.of()).stream()
-                          .noneMatch(scan::wasOpenedWith))
-                  .toList();
-          long bytes = own.stream().mapToLong(scan -> scan.memoryBytes).sum();
-          long limitBytes = bytes > shareBytes / 5 ? shareBytes / 5 * 4 : shareBytes;
-          if (bytes > 0 && keptBytes[0] > 0 && keptBytes[0] + bytes > limitBytes) {
-            return true;
-          }
-          keptBytes[0] += bytes;
-          own.forEach(
-              scan -> countedByTile.computeIfAbsent(scan.tile(), _ -> new ArrayList<>()).add(scan));
-          return false;
-        };
-    reads.endIf((reader, scans) -> {
-      boolean ends = isThere(reader, scans) && overflows.test(scans);
-      if (ends) {
-        LOG.warn(
-            "an export was broken off, because older ones hold the memory for them; run fewer at once, or read them faster");
-      }
-      return ends;
-    });
-    reads.endIf((reader, scans) -> !isThere(reader, scans) && overflows.test(scans));
-  }
-
-  private boolean isThere(NodeId reader, Map<Integer, Scan> scans) {
-    return context.map().isUp(reader)
-        && scans.values().stream().allMatch(scan -> scan.incarnation == incarnation(reader));
-  }
-
-  private long incarnation(NodeId node) {
-    return context.map().node(node) instanceof NodeInfo info ? info.incarnation() : 0;
-  }
-
-  private boolean isLingering(Scan scan) {
-    return scan.pinned != null && context.nowNanos() - scan.openedAtNanos > Tuning.REQUEST_NANOS;
-  }
-
-  private void reply(NodeId to, Scan scan) {
-    if (!scan.reading) {
-      context.send(
-          to,
-          new ScanPage(
-              scan.lastCall, scan.rows != null, scan.rows == null ? new byte[0] : scan.rows));
+  private Outcome begin(Map<Integer, Held> shares, NextPage ask, ScanStart start) {
+    Outcome outcome = hold(shares, start.cut(), ask.share());
+    if (shares.get(ask.share().number()) instanceof Held held
+        && held.pin.version instanceof Scannable version
+        && ask.cursor() > held.lastCursor) {
+      held.dropCursor();
+      held.lastCursor = ask.cursor();
+      held.paging = new Paging(version, start);
     }
+    return outcome;
   }
 
-  /** As {@link #read}, and null if the scan ends meanwhile. */
-  private byte @Nullable [] readUntilEnded(Scan scan, Pinned pinned) {
-    var page = new AtomicReference<byte @Nullable []>();
-    Turn.runUntil(() -> scan.ended, () -> page.set(read(scan, pinned)));
-    return page.get();
-  }
-
-  /** The next page, no bytes after the last, or null if a file is damaged. */
-  private byte @Nullable [] read(Scan scan, Pinned pinned) {
+  private Outcome hold(Map<Integer, Held> shares, long cut, Share share) {
+    if (shares.containsKey(share.number())) {
+      return Outcome.DONE;
+    }
+    if (pins.join(cut, share) instanceof ScanPins.Pin pin) {
+      shares.put(share.number(), new Held(pin));
+      return Outcome.DONE;
+    }
+    if (!(tiles.replica(share.tile()) instanceof Replica replica
+        && replica.follower instanceof Follower follower)) {
+      return Outcome.ABSENT;
+    }
+    if (cut > context.view().cut() || !follower.hasReached(cut)) {
+      return Outcome.BEHIND;
+    }
+    if (!(replica.kept.contains(share.clip())
+        && follower.versionAt(cut) instanceof TileVersion version)) {
+      return Outcome.OUTDATED;
+    }
     try {
-      if (scan.cursor == null) {
-        Selection selection = Objects.requireNonNullElse(pinned.share().scanned(), Selection.ALL);
-        scan.cursor = pinned.version().scan(pinned.share().clip(), selection);
-      }
-      StoredRows rows = scan.cursor.nextStored(context.tuning().pageBytes() / ROW_BYTES);
-      return rows == null ? new byte[0] : rows.encode();
-    } catch (DamagedFileException damage) {
-      context.loop().execute(() -> pinned.onDamage().accept(damage));
-      return null;
+      shares.put(share.number(), new Held(pins.add(cut, share, version, follower)));
+      return Outcome.DONE;
     } catch (OutdatedException _) {
-      // The scan has ended, and let go of its version.
-      return null;
+      return Outcome.OUTDATED;
     }
+  }
+
+  private void letGo(Map<Integer, Held> shares) {
+    for (Held held : shares.values()) {
+      held.dropCursor();
+      pins.leave(held.pin);
+    }
+    shares.clear();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Versions are large records.
+  private void dropStaleCursors() {
+    reads.forEach(shares -> {
+      for (Held held : shares.values()) {
+        if (held.paging != null && held.paging.version != held.pin.version) {
+          held.dropCursor();
+        }
+      }
+      shares.values().removeIf(held -> held.pin.version == null);
+    });
+  }
+
+  private void reply(NodeId to, Paging paging) {
+    if (!paging.reading) {
+      ScanPage page = paging.page;
+      context.send(to, new ScanPage(paging.lastCall, page.outcome(), page.rest(), page.rows()));
+    }
+  }
+
+  private ScanPage read(ScanPins.Pin pin, Paging paging) {
+    var page = new AtomicReference<>(ScanPage.lost(0, Outcome.ABSENT));
+    try {
+      Turn.runUntil(
+          () -> paging.ended,
+          () -> {
+            StoredRows rows = paging.cursor.next(context.tuning().pageBytes() / ROW_BYTES);
+            byte[] bytes = rows.rows().size() == 0 ? new byte[0] : rows.encode();
+            page.set(new ScanPage(0, Outcome.DONE, paging.cursor.rest(), bytes));
+          });
+    } catch (DamagedFileException | OutdatedException failure) {
+      context
+          .loop()
+          .execute(() -> {
+            pins.end(pin);
+            if (failure instanceof DamagedFileException damage) {
+              pin.onDamage.accept(damage);
+            }
+          });
+    }
+    return Objects.requireNonNull(page.get());
   }
 }

@@ -5,6 +5,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.peer.Reply;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.Selection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,20 +17,11 @@ public sealed interface TileMessage extends Message {
    *
    * @param number its place among all the shares of the read
    * @param part which of the read's buckets it fills
-   * @param scanned which readings a scan gives, if not all
    */
-  record Share(int number, int tile, Box clip, int part, @Nullable Selection scanned) {
-    public Share(int number, int tile, Box clip, int part) {
-      this(number, tile, clip, part, null);
-    }
-
-    public Share scanning(Selection selection) {
-      return new Share(number, tile, clip, part, selection.selectsAll() ? null : selection);
-    }
-  }
+  record Share(int number, int tile, Box clip, int part) {}
 
   /**
-   * Asks for totals at a cut, or with no {@code parts}, opens scans at that cut.
+   * Asks for totals at a cut.
    *
    * @param large whether it is known to take long
    * @param leftNanos the time until its request's deadline
@@ -109,14 +101,46 @@ public sealed interface TileMessage extends Message {
   /** The read needs nothing more from this node. */
   record EndRead(long read) implements TileMessage {}
 
-  /** The read's scans are still wanted. */
-  record KeepRead(long read) implements TileMessage {}
+  /** Asks a replica to keep some shares at a cut, so that they can be scanned. */
+  record HoldScans(long read, long cut, List<Share> shares) implements TileMessage {}
 
-  /** Asks for a page of an open scan. Asking again gives the same page. */
-  record NextPage(long call, long read, int share, int page) implements TileMessage {}
+  /** Says which of them it keeps. */
+  record ScansHeld(long read, List<Result> results) implements TileMessage {}
 
-  /** Encoded rows, or no bytes after the last page. If not {@code whole}, the scan is lost. */
-  record ScanPage(long call, boolean whole, byte[] rows) implements TileMessage, Reply {
+  /** The read's shares from this number on are still wanted. */
+  record KeepScans(long read, int firstShare) implements TileMessage {}
+
+  /** None of them is. */
+  record EndScans(long read) implements TileMessage {}
+
+  /**
+   * What a cursor reads.
+   *
+   * @param boxes the share's clip, or the {@code rest} of another cursor's page
+   */
+  record ScanStart(long cut, Scan scan, List<Box> boxes, long sectionRows) {}
+
+  /**
+   * Asks for a page of a share. Asking again gives the same page.
+   *
+   * @param cursor a higher number replaces the share's cursor
+   * @param start only with page 0
+   */
+  record NextPage(
+      long call, long read, Share share, int cursor, int page, @Nullable ScanStart start)
+      implements TileMessage {}
+
+  /**
+   * Encoded rows, or no bytes. Unless the outcome is {@code DONE}, the cursor is lost.
+   *
+   * @param rest the boxes that are not finished, the first of which has these rows
+   */
+  record ScanPage(long call, Outcome outcome, List<Box> rest, byte[] rows)
+      implements TileMessage, Reply {
+    public static ScanPage lost(long call, Outcome outcome) {
+      return new ScanPage(call, outcome, List.of(), new byte[0]);
+    }
+
     @Override
     public int bulkBytes() {
       return rows.length;

@@ -12,6 +12,7 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Totals;
@@ -25,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -171,12 +173,12 @@ final class MemoryService implements Service {
   }
 
   @Override
-  public CompletableFuture<Export> export(String dataset, List<Box> boxes, Selection selection) {
-    return answer(() -> open(List.of(dataset), boxes, selection));
+  public CompletableFuture<Export> export(String dataset, List<Box> boxes, Scan scan) {
+    return answer(() -> open(List.of(dataset), boxes, scan.selection()));
   }
 
   @Override
-  public CompletableFuture<Export> exportAll() {
+  public CompletableFuture<Export> exportAll(Scan scan, OptionalLong cut) {
     return answer(() -> open(List.copyOf(readings.keySet()), List.of(Box.ALL), Selection.ALL));
   }
 

@@ -7,7 +7,7 @@ import io.gridfold.env.AtomicFile;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
 import io.gridfold.reading.RowsBuilder;
-import io.gridfold.reading.Selection;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,7 +81,7 @@ class CutsAndTagsTest {
 
   private static Map<Reading, Label> since(TileStore store, long cut) {
     var found = new HashMap<Reading, Label>();
-    var cursor = store.current().scan(Box.ALL, Selection.ALL, cut);
+    var cursor = store.current().scan(Box.ALL, Scan.ALL.since(cut));
     while (cursor.nextStored(100) instanceof StoredRows page) {
       for (int row = 0; row < page.rows().size(); row++) {
         found.put(

@@ -6,7 +6,7 @@ import io.gridfold.env.Hold;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
-import io.gridfold.reading.Selection;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.Totals;
 import io.gridfold.store.LiveFeed.Habit;
 import java.util.List;
@@ -110,8 +110,13 @@ class InterruptedSearchTest {
       }
 
       @Override
-      public Cursor scan(Box box, Selection selection, long sinceCut) {
-        return version.scan(box, selection, sinceCut);
+      public Cursor scan(Box box, Scan scan) {
+        return version.scan(box, scan);
+      }
+
+      @Override
+      public long count(Box box, long sinceCut) {
+        return version.count(box, sinceCut);
       }
     };
   }

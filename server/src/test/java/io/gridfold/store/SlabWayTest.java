@@ -12,7 +12,7 @@ import io.gridfold.hot.HotVersion;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
-import io.gridfold.reading.Selection;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.store.LiveFeed.Habit;
 import java.util.ArrayList;
@@ -188,7 +188,7 @@ class SlabWayTest {
     rig.checkpoint();
     reopen();
     int found = 0;
-    var cursor = rig.store.current().scan(Box.ALL, Selection.ALL, cut);
+    var cursor = rig.store.current().scan(Box.ALL, Scan.ALL.since(cut));
     while (cursor.next(100) instanceof Rows page) {
       found += page.size();
       IntStream.range(0, page.size()).forEach(row -> later.remove(Reading.of(page, row)));

@@ -67,6 +67,7 @@ public final class Simulation {
 
   private Report run() {
     var workload = new Workload(cluster, rig.client(), rig.history());
+    workload.backUpOften();
     if (isCrowded()) {
       new Crowd(world, workload);
       SlowSearches.start(world, Crowd.WIDTH_E7, world.pick(List.of(0L, 10L, 25L)) * MILLIS);

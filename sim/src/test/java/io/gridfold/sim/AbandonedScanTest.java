@@ -11,7 +11,7 @@ import io.gridfold.region.Region;
 import io.gridfold.region.Stroke;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
-import io.gridfold.tile.TileMessage.EndRead;
+import io.gridfold.tile.TileMessage.EndScans;
 import io.gridfold.tile.TileMessage.NextPage;
 import java.util.List;
 import java.util.Random;
@@ -51,7 +51,7 @@ class AbandonedScanTest {
           if (message instanceof NextPage) {
             node.host().setStalls(1, 2 * SECONDS);
             opened.join().close();
-          } else if (message instanceof EndRead) {
+          } else if (message instanceof EndScans) {
             Turn.follow(() -> turns[0]++);
           }
           return message;

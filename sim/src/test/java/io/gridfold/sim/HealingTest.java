@@ -114,7 +114,7 @@ class HealingTest {
   }
 
   @Test
-  void slowExportsThatHoldTooMuchMemoryAreBrokenOffButForTheOldest() {
+  void slowExportsThatFitNeitherMemoryNorDiskAreBrokenOffButForTheOldest() {
     Settings settings =
         Settings.tiny()
             .with("memoryBytes", 1L << 19)
@@ -133,6 +133,7 @@ class HealingTest {
       }
       exports.add(node.service().orElseThrow().exportAll());
     }
+    node.host().disk().fill(0);
     world.runFor(10 * SECONDS);
     var pages = exports.stream().map(export -> export.getNow(null).next()).toList();
     world.runFor(SECONDS);

@@ -118,7 +118,6 @@ final class KnownOutagesTest {
   }
 
   @Test
-  @ExpectedToFail("the export breaks")
   void anExportOutlivesTheLossOfANodeThatFeedsIt() {
     var four = new Scene(1, Scene.oneTile().with("pageBytes", 256), 4);
     for (int i = 0; i < 20; i++) {

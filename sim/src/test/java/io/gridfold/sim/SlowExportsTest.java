@@ -3,6 +3,7 @@ package io.gridfold.sim;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,6 +17,7 @@ import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
+import io.gridfold.store.SpilledVersion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -48,15 +50,33 @@ class SlowExportsTest {
   private Member node = rig.anyNode();
 
   @Test
-  void theNewestAreBrokenOffOnceTheyHoldOverAnEighthOfTheHeap() {
+  void theirRowsGoToTheDiskOnceTheyHoldOverAnEighthOfTheHeap() {
     long rows = writeMany();
-    assertEquals(List.of(rows, BROKEN_OFF, BROKEN_OFF), lingerAtThreeCuts());
+    assertEquals(List.of(rows, rows + 2, rows + 4), lingerAtThreeCuts());
+    assertEquals(2, spills());
     assertEquals(rows + 6, count(open()));
+    assertFalse(node.host().disk().paths().contains(SpilledVersion.FILE));
+  }
+
+  @Test
+  void oneThatIsHalfReadWhenItsRowsMoveRepeatsNone() {
+    long rows = writeMany();
+    Export first = open();
+    write(2);
+    Export second = open();
+    long read = 0;
+    for (Export export : List.of(first, second)) {
+      read += await(export::next).join().orElseThrow().rows().size();
+    }
+    assertTrue(read > 0 && read < 2 * rows);
+    List<Long> rest = readLate(List.of(first, second));
+    assertEquals(1, spills());
+    assertEquals(2 * rows + 2, read + rest.getFirst() + rest.getLast());
   }
 
   /** Rows of one instant close no bin. */
   @Test
-  void soTheyAreIfTheirRowsAreInAHead() {
+  void soTheyDoIfTheyAreInAHead() {
     world = new World(1);
     rig = Rig.start(world, settings.with("hotBytes", 16L << 20), 1, 1);
     node = rig.anyNode();
@@ -65,7 +85,8 @@ class SlowExportsTest {
       write(first, 500, millis);
     }
     assertTrue(world.meters().last("gridfold_unsealed_bytes") < HEAP_BYTES / 50);
-    assertEquals(List.of(8_000L, BROKEN_OFF, BROKEN_OFF), lingerAtThreeCuts());
+    assertEquals(List.of(8_000L, 8_002L, 8_004L), lingerAtThreeCuts());
+    assertTrue(spills() >= 2);
   }
 
   @Test
@@ -138,6 +159,7 @@ class SlowExportsTest {
 
   private List<Long> readLate(List<Export> exports) {
     world.runFor(7 * SECONDS);
+
     return exports.stream().map(this::count).toList();
   }
 
@@ -193,5 +215,9 @@ class SlowExportsTest {
     CompletableFuture<T> future = call.get();
     assertTrue(world.runUntil(future::isDone, 5 * SECONDS));
     return future;
+  }
+
+  private long spills() {
+    return world.meters().count("gridfold_export_spills_total");
   }
 }

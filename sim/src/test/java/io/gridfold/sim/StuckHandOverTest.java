@@ -34,7 +34,7 @@ class StuckHandOverTest {
         .network()
         .setWrapper((_, message) ->
             message instanceof TileMessage.ScanPage page
-                ? new TileMessage.ScanPage(page.call(), false, new byte[0])
+                ? TileMessage.ScanPage.lost(page.call(), TileMessage.Outcome.ABSENT)
                 : message);
     assertEquals(800, write(800));
     assertEquals(0, world.meters().count("gridfold_tile_splits_total"));

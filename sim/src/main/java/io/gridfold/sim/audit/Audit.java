@@ -10,7 +10,7 @@ import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.Selection;
+import io.gridfold.reading.Scan;
 import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.cluster.Cluster;
@@ -174,7 +174,7 @@ public final class Audit implements Member.Watcher {
               && named(tile.replicas().get(replica)).getLast().open(tile.id())
                   instanceof TileStore store) {
             Box kept = CoverAudit.counted(ledger.map().datasetOf(tile), tile);
-            readings.addAll(list(store.current().scan(kept, Selection.ALL, cut)));
+            readings.addAll(list(store.current().scan(kept, Scan.ALL.since(cut))));
           }
         });
     return readings;

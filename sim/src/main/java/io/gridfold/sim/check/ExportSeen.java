@@ -34,19 +34,21 @@ public final class ExportSeen implements Observation {
 
   public void add(Rows rows) {
     for (int i = 0; i < rows.size(); i++) {
-      var reading =
-          new Reading(
-              rows.sensor(i),
-              rows.timeMillis()[i],
-              rows.latE7()[i],
-              rows.lonE7()[i],
-              rows.valueE6()[i]);
-      if (!exported.add(reading)) {
-        throw Invariant.P3_EXACT.broken(this + " repeats " + reading);
-      }
-      if (Markers.batchOf(reading) >= 0) {
-        shown.set(Markers.batchOf(reading));
-      }
+      add(readingOf(rows, i));
+    }
+  }
+
+  public static Reading readingOf(Rows rows, int i) {
+    return new Reading(
+        rows.sensor(i), rows.timeMillis()[i], rows.latE7()[i], rows.lonE7()[i], rows.valueE6()[i]);
+  }
+
+  public void add(Reading reading) {
+    if (!exported.add(reading)) {
+      throw Invariant.P3_EXACT.broken(this + " repeats " + reading);
+    }
+    if (Markers.batchOf(reading) >= 0) {
+      shown.set(Markers.batchOf(reading));
     }
   }
 

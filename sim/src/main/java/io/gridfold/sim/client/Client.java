@@ -192,7 +192,7 @@ public final class Client {
         .change(service -> service.cancelDrain(target.name()), _ -> outcome.ended(true), () -> {});
   }
 
-  private Request request(String kind, Object subject, Member node, Outcome outcome) {
+  Request request(String kind, Object subject, Member node, Outcome outcome) {
     return new Request(world, history, calls, kind, subject, node, outcome);
   }
 }

@@ -15,7 +15,6 @@ import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.World;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,7 +32,7 @@ final class Request {
   private final String kind;
   private final Member node;
   private final Outcome outcome;
-  private final long floorCut;
+  final long floorCut;
   private final long process;
 
   Request(
@@ -111,10 +110,19 @@ final class Request {
     var seen = new TreeMap<String, ExportSeen>();
     datasets.forEach(each ->
         seen.put(each.name(), new ExportSeen(name, export.catalog().cut(), boxes, selection)));
-    readPage(export, seen);
+    readPages(
+        export,
+        page -> {
+          ExportSeen part = seen.get(page.dataset());
+          if (part == null) {
+            throw Invariant.P3_EXACT.broken(name + " has a page of " + page.dataset());
+          }
+          part.add(page.rows());
+        },
+        () -> seen.forEach((dataset, whole) -> history.dataset(dataset).observe(whole)));
   }
 
-  private void readPage(Export export, Map<String, ExportSeen> seen) {
+  void readPages(Export export, Consumer<Export.Page> onPage, Runnable onEnd) {
     if (node.host().starts() != process) {
       outcome.ended(false);
       return;
@@ -127,17 +135,13 @@ final class Request {
         page -> {
           if (page.isEmpty()) {
             node.host().run(export::close);
-            seen.forEach((dataset, whole) -> history.dataset(dataset).observe(whole));
             count("finished");
             outcome.ended(true);
+            onEnd.run();
             return;
           }
-          ExportSeen part = seen.get(page.get().dataset());
-          if (part == null) {
-            throw Invariant.P3_EXACT.broken(name + " has a page of " + page.get().dataset());
-          }
-          part.add(page.get().rows());
-          readPage(export, seen);
+          onPage.accept(page.get());
+          readPages(export, onPage, onEnd);
         },
         refusal -> {
           node.host().run(export::close);

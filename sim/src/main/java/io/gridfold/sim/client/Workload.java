@@ -57,6 +57,10 @@ public final class Workload {
     }
   }
 
+  public void backUpOften() {
+    every(700 * MILLIS, new IncrementalBackup(cluster, client, kept)::run);
+  }
+
   public void stop() {
     stopped = true;
   }

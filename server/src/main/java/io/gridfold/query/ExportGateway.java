@@ -1,0 +1,209 @@
+package io.gridfold.query;
+
+import io.gridfold.api.Export;
+import io.gridfold.api.Refusal;
+import io.gridfold.api.Refusal.Reason;
+import io.gridfold.api.Service;
+import io.gridfold.env.Backoff;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.Refusals;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Scan;
+import io.gridfold.tile.TileMessage.ScansHeld;
+import io.gridfold.tile.TileMessage.Share;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Opens exports, backups and hand-overs: it gets each a cut, and has replicas hold every tile at
+ * that cut before any row is read. Owned by the main loop.
+ */
+public final class ExportGateway {
+  private static final Backoff AGAIN = new Backoff(5 * Tuning.MILLIS, 250 * Tuning.MILLIS);
+
+  /** What is asked for. With no {@code cut}, any fresh one will do. */
+  private record Order(
+      Function<TileMap, List<Dataset>> datasets,
+      List<Box> boxes,
+      Scan scan,
+      OptionalLong cut,
+      long askedAtNanos,
+      CompletableFuture<Export> done) {}
+
+  /** One try at an order, at one cut. */
+  private record Opening(Order order, List<Dataset> datasets, ScanHolders holders) {}
+
+  private final Context context;
+  private final QueryGateway queries;
+
+  /** By their reads. One stays for a while after it has opened, for the other replicas' replies. */
+  private final Map<Long, Opening> openings = new HashMap<>();
+
+  public ExportGateway(Context context, QueryGateway queries) {
+    this.context = context;
+    this.queries = queries;
+  }
+
+  public void export(String dataset, List<Box> boxes, Scan scan, CompletableFuture<Export> done) {
+    take(
+        new Order(
+            map -> List.of(map.dataset(dataset)),
+            boxes,
+            scan,
+            OptionalLong.empty(),
+            context.nowNanos(),
+            done));
+  }
+
+  public void exportAll(Scan scan, OptionalLong cut, CompletableFuture<Export> done) {
+    take(new Order(TileMap::datasets, List.of(Box.ALL), scan, cut, context.nowNanos(), done));
+  }
+
+  /** The datasets at a fresh cut, which is an export of no boxes. */
+  public void catalog(CompletableFuture<Service.Catalog> done) {
+    var opened = new CompletableFuture<Export>();
+    context
+        .loop()
+        .after(opened, export -> done.complete(export.catalog()), done::completeExceptionally);
+    take(
+        new Order(
+            TileMap::datasets,
+            List.of(),
+            Scan.ALL,
+            OptionalLong.empty(),
+            context.nowNanos(),
+            opened));
+  }
+
+  public void onHeld(NodeId from, ScansHeld held) {
+    if (openings.get(held.read()) instanceof Opening opening) {
+      opening.holders.onReply(from, held.results());
+      openIfHeld(opening);
+    }
+  }
+
+  private void take(Order order) {
+    context
+        .loop()
+        .schedule(
+            Tuning.REQUEST_NANOS,
+            () -> {
+              if (!order.done.isDone()) {
+                order.done.completeExceptionally(
+                    Refusals.unlessCutOff(
+                        context, Reason.UNAVAILABLE, "no replica of some tile answered in time"));
+              }
+            });
+    begin(order);
+  }
+
+  private void begin(Order order) {
+    context
+        .freshness()
+        .fresh(freshCut -> {
+          try {
+            if (!order.done.isDone()) {
+              plan(order, freshCut);
+            }
+          } catch (Refusal refusal) {
+            order.done.completeExceptionally(refusal);
+          }
+        });
+  }
+
+  private void plan(Order order, long freshCut) {
+    long cut = order.cut.orElse(freshCut);
+    requireReached("cut", cut, freshCut);
+    requireReached("since", order.scan.sinceCut(), cut);
+    if (!(queries.mapAt(cut) instanceof TileMap map)) {
+      beginAgain(order);
+      return;
+    }
+    List<Dataset> datasets = order.datasets.apply(map);
+    var shares = new ArrayList<Share>();
+    for (int part = 0; part < datasets.size(); part++) {
+      for (Box box : order.boxes) {
+        map.addShares(datasets.get(part), box, part, shares);
+      }
+    }
+    if (queries.whyLost(shares) instanceof Refusal refusal) {
+      throw refusal;
+    }
+    var opening = new Opening(order, datasets, new ScanHolders(context, cut, shares));
+    openIfHeld(opening);
+    openings.put(opening.holders.read, opening);
+    ask(opening);
+  }
+
+  private static void requireReached(String name, long cut, long highestCut) {
+    if (cut > highestCut) {
+      throw new Refusal(
+          Reason.INVALID, name + " is " + cut + ", which is above the cut " + highestCut);
+    }
+  }
+
+  private void beginAgain(Order order) {
+    if (order.cut.isEmpty()) {
+      begin(order);
+    } else {
+      order.done.completeExceptionally(
+          new Refusal(
+              Reason.OUTDATED,
+              "cut " + order.cut.getAsLong() + " is no longer held; begin again without it"));
+    }
+  }
+
+  private void ask(Opening opening) {
+    Order order = opening.order;
+    ScanHolders holders = opening.holders;
+    long waitedNanos = context.nowNanos() - order.askedAtNanos;
+    if (order.done.isCompletedExceptionally()) {
+      holders.end();
+    } else if (!order.done.isDone() && holders.isTooLate(order.cut.isPresent())) {
+      holders.end();
+      queries.restartsCounter.accept(1);
+      beginAgain(order);
+    } else if ((!order.done.isDone() || waitedNanos < Tuning.REQUEST_NANOS)
+        && holders.askTheRest()) {
+      context.loop().schedule(AGAIN.nanosAfter(waitedNanos), () -> ask(opening));
+      return;
+    }
+    openings.remove(holders.read);
+  }
+
+  private void openIfHeld(Opening opening) {
+    Order order = opening.order;
+    if (order.done.isDone() || !opening.holders.holdAll()) {
+      return;
+    }
+    List<Dataset> datasets = opening.datasets;
+    var catalog =
+        new Service.Catalog(
+            opening.holders.cut,
+            datasets.stream()
+                .sorted(Comparator.comparing(Dataset::name))
+                .map(Dataset::info)
+                .toList(),
+            datasets.stream().collect(Collectors.toUnmodifiableMap(Dataset::name, Dataset::id)));
+    var export =
+        new TileExport(
+            context,
+            opening.holders,
+            order.scan,
+            catalog,
+            datasets,
+            context.nowNanos() - order.askedAtNanos);
+    export.keepOpen();
+    order.done.complete(export);
+  }
+}

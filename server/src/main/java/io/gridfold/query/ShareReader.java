@@ -1,0 +1,198 @@
+package io.gridfold.query;
+
+import io.gridfold.env.Backoff;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.peer.BulkCalls;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Scan;
+import io.gridfold.reading.StoredRows;
+import io.gridfold.tile.TileMessage.NextPage;
+import io.gridfold.tile.TileMessage.Outcome;
+import io.gridfold.tile.TileMessage.ScanPage;
+import io.gridfold.tile.TileMessage.ScanStart;
+import io.gridfold.tile.TileMessage.Share;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one share of an export from one replica at a time. When that one is lost, another goes on
+ * from the start of the section. Owned by the main loop.
+ */
+final class ShareReader {
+  private static final int TRIES = 4;
+  private static final Backoff PAUSE = new Backoff(Tuning.MILLIS, Tuning.SECONDS / 2);
+
+  /** Gets one of these for each {@link #fetch}. */
+  interface Listener {
+    void onRows(ShareReader reader, StoredRows rows);
+
+    void onFailure(String why);
+  }
+
+  final Share share;
+  private final Context context;
+  private final ScanHolders holders;
+  private final BulkCalls pages;
+  private final Scan scan;
+  private final Listener listener;
+  private final SentRows sent = new SentRows();
+
+  /** Those that have failed since the last page, as often as they have. */
+  private final List<NodeId> failed = new ArrayList<>();
+
+  private List<Box> rest;
+  private NodeId node;
+  private int cursor;
+  private int page;
+  private long fetchedAtNanos;
+  private boolean fetching;
+  private boolean closed;
+
+  ShareReader(
+      Context context,
+      ScanHolders holders,
+      BulkCalls pages,
+      Scan scan,
+      Share share,
+      Listener listener) {
+    this.context = context;
+    this.holders = holders;
+    this.pages = pages;
+    this.scan = scan;
+    this.share = share;
+    this.listener = listener;
+    rest = List.of(share.clip());
+    node = context.self();
+  }
+
+  /** Takes the replica that has failed least, and among equals one that is least often busy. */
+  boolean chooseNode(List<NodeId> busy) {
+    Optional<NodeId> best =
+        holders.candidates(share).stream()
+            .min(
+                Comparator.<NodeId>comparingInt(one ->
+                        Collections.frequency(failed, one)
+                            + (context.peers().isSilent(one) ? 1 : 0))
+                    .thenComparing(one -> !holders.holds(one, share))
+                    .thenComparingInt(one -> Collections.frequency(busy, one))
+                    .thenComparing(one -> !one.equals(context.self())));
+    node = best.orElse(node);
+    holders.onAsked(node);
+    return best.isPresent();
+  }
+
+  NodeId node() {
+    return node;
+  }
+
+  boolean isDone() {
+    return rest.isEmpty();
+  }
+
+  /** Asks for the next page, unless one is on its way. */
+  void fetch() {
+    if (!fetching) {
+      fetching = true;
+      fetchedAtNanos = context.nowNanos();
+      call(1);
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void call(int tries) {
+    if (closed) {
+      return;
+    }
+    ScanStart start = page == 0 ? new ScanStart(holders.cut, scan, rest, sectionRows()) : null;
+    pages.call(
+        node,
+        call -> new NextPage(call, holders.read, share, cursor, page, start),
+        ScanPage.class,
+        reply -> onReply(reply, tries));
+  }
+
+  /** Sections cut through leaves, so they are larger where few rows or none are remembered. */
+  private long sectionRows() {
+    int factor = scan.sensor() != null ? 64 : scan.mayRepeat() ? 8 : 1;
+    return Math.min(
+        Math.ceilDiv(context.tuning().tileMaxRows(), 4), (long) factor * SentRows.MOST_ROWS);
+  }
+
+  private void onReply(@Nullable ScanPage reply, int tries) {
+    if (closed) {
+      return;
+    }
+    if (reply != null) {
+      holders.note(node, share.number(), reply.outcome());
+    }
+    long waitedNanos = context.nowNanos() - fetchedAtNanos;
+    if (reply != null && reply.outcome() == Outcome.DONE) {
+      take(reply);
+    } else if (waitedNanos > Math.max(context.tuning().giveUpNanos(), Tuning.REQUEST_NANOS)) {
+      fail(node);
+    } else if (reply == null
+        && ((tries < TRIES && !context.peers().isSilent(node))
+            || holders.candidates(share).equals(List.of(node)))) {
+      call(tries + 1);
+    } else {
+      moveOn(waitedNanos);
+    }
+  }
+
+  private void moveOn(long waitedNanos) {
+    failed.add(node);
+    if (!chooseNode(List.of()) || !sent.beginAgain()) {
+      fail(failed.getFirst());
+      return;
+    }
+    cursor++;
+    page = 0;
+    context
+        .loop()
+        .schedule(failed.contains(node) ? PAUSE.nanosAfter(waitedNanos) : 0, () -> call(1));
+  }
+
+  private void take(ScanPage reply) {
+    boolean sameSection =
+        !reply.rest().isEmpty() && reply.rest().getFirst().equals(rest.getFirst());
+    if (!sameSection && !sent.endSection()) {
+      listener.onFailure("node " + node + " could not take over the export; start it again");
+      return;
+    }
+    rest = reply.rest();
+    page++;
+    failed.clear();
+    if (reply.rows().length == 0) {
+      deliver(StoredRows.NONE);
+      return;
+    }
+    context
+        .loop()
+        .offload(
+            context.env().heavy(),
+            () -> {
+              StoredRows rows = StoredRows.decode(reply.rows());
+              return scan.mayRepeat() ? rows : sent.unsent(rows);
+            },
+            this::deliver);
+  }
+
+  private void deliver(StoredRows rows) {
+    fetching = false;
+    listener.onRows(this, rows);
+  }
+
+  private void fail(NodeId lost) {
+    listener.onFailure(
+        "node " + lost + " was lost during the export, and no other has its cut; start it again");
+  }
+}
