@@ -124,6 +124,9 @@ record Version(
 
   @Override
   public long count(Box box, long sinceCut) {
+    if (box.isEmpty()) {
+      return 0;
+    }
     var totals = new Totals(1);
     Walk walk = Walk.of(box, Buckets.of(box), totals);
     var parts = new ArrayList<Part>();

@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Geometry;
@@ -154,15 +156,28 @@ final class BruteForce {
 
   private static void verifyScan(
       TileVersion version, List<Reading> all, Box box, Selection selection, Random random) {
+    verifyScan(version, all, box, Scan.of(selection), random);
+    String sensor =
+        all.isEmpty() ? "nobody" : all.get(Math.floorMod(box.hashCode(), all.size())).sensor();
+    verifyScan(version, all, box, Scan.of(selection).ofSensor(sensor), new Random(1));
+    assertEquals(
+        all.stream().filter(reading -> reading.in(box)).count(), version.count(box, Cuts.EVER));
+  }
+
+  private static void verifyScan(
+      TileVersion version, List<Reading> all, Box box, Scan scan, Random random) {
     var found = new ArrayList<Reading>();
-    TileVersion.Cursor cursor = version.scan(box, selection);
+    TileVersion.Cursor cursor = version.scan(box, scan);
     for (Rows page = cursor.next(3); page != null; page = cursor.next(random.nextInt(1, 900))) {
       for (int row = 0; row < page.size(); row++) {
         found.add(Reading.of(page, row));
       }
     }
     List<Reading> expected =
-        all.stream().filter(reading -> reading.in(box) && selects(selection, 0, reading)).toList();
+        all.stream()
+            .filter(reading -> reading.in(box) && selects(scan.selection(), 0, reading))
+            .filter(reading -> scan.sensor() == null || scan.sensor().equals(reading.sensor()))
+            .toList();
     assertEquals(expected.size(), found.size());
     assertEquals(new HashSet<>(expected), new HashSet<>(found));
   }
