@@ -11,6 +11,8 @@ import io.gridfold.intake.IntakeMessage.Withdraw;
 import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
+import io.gridfold.peer.Retry;
+import io.gridfold.peer.Retry.Verdict;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -22,20 +24,22 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands batches to random prefixes until one commits them. A batch that a slow prefix commits after
- * all does no harm, because a dataset is a set. In trouble it asks for credit before it sends any
- * rows, so that a thousand gateways cannot fill a writer's network with batches that it turns away.
- * Owned by the main loop.
+ * Hands batches to random prefixes until one commits them, by the {@link Retry} rule. A batch that
+ * a slow prefix commits after all does no harm, because a dataset is a set. In trouble it asks for
+ * credit before it sends any rows, so that a thousand gateways cannot fill a writer's network with
+ * batches that it turns away. Owned by the main loop.
  */
 final class Dispatcher {
   private static final Backoff SWEEP = new Backoff(20 * Tuning.MILLIS, 100 * Tuning.MILLIS);
-  private static final Backoff PROBE_AGAIN = new Backoff(0, Tuning.SECONDS);
   private static final long PROBE_NANOS = 50 * Tuning.MILLIS;
 
   /** Longer than a pause of the collector, since a batch that is sent twice is stored twice. */
   private static final long LULL_NANOS = 100 * Tuning.MILLIS;
 
-  private static final long TIMEOUT_NANOS = 700 * Tuning.MILLIS;
+  private static final long REMINDER_NANOS = 700 * Tuning.MILLIS;
+
+  /** With less, batches leave streams that are no worse than the rest when all are slow. */
+  private static final int TIMES_USUAL = 4;
 
   private static final long NO_ID = -1;
   private static final long WARY_NANOS = 5 * Tuning.SECONDS;
@@ -59,10 +63,28 @@ final class Dispatcher {
   }
 
   /** A flow's last batch that was committed. */
-  private record Commit(int stream, NodeId writer, long sentAtNanos, long tookNanos) {}
+  private record Commit(NodeId writer, long sentAtNanos, long tookNanos) {}
+
+  /** Where a batch stands with its present writer. */
+  private enum State {
+    /** It has none: it was turned away, or no stream is open. */
+    RESTING,
+    /** The writer has been asked for credit, and has not been sent the rows. */
+    ASKING,
+    SENT,
+    /** The rows were sent long ago, and the writer has been asked whether it has them. */
+    REMINDED,
+    /** The writer has answered that it has them, and waits for the tiles. */
+    HELD,
+    /**
+     * Its copies are being withdrawn, since it could no longer be stored in time. This is final.
+     */
+    RECALLED
+  }
 
   private static final class Flight {
     final Batch batch;
+    final Retry retry;
     final Deliveries deliveries = new Deliveries();
 
     /** One for each prefix that it was given. The last is the present one. */
@@ -71,28 +93,16 @@ final class Dispatcher {
     /** The streams that have been sent its rows, by those ids. */
     final Map<Long, StreamInfo> holders = new LinkedHashMap<>();
 
-    /** Null while it is with no writer. */
+    State state = State.RESTING;
+
+    /** The last that it was given. */
     @Nullable StreamInfo stream;
 
-    @Nullable StreamInfo lastStream;
-    long sentAtNanos;
-    long probedAtNanos;
-    long lengthAtSend;
-    long timeoutNanos = TIMEOUT_NANOS;
     long restNanos;
-    boolean awaitsCredit;
 
-    /** Whether its copies have been withdrawn, since it could no longer be stored in time. */
-    boolean recalled;
-
-    /** Whether its writer has said, when last asked, that it waits for the tiles. */
-    boolean held;
-
-    /** Whether it is overdue, and has stayed only because no other stream seemed quicker. */
-    boolean restless;
-
-    Flight(Batch batch) {
+    Flight(Batch batch, Retry retry) {
       this.batch = batch;
+      this.retry = retry;
     }
   }
 
@@ -139,12 +149,11 @@ final class Dispatcher {
   }
 
   void dispatch(Batch batch) {
-    var flight = new Flight(batch);
+    var flight = new Flight(batch, new Retry(context.peers(), context.nowNanos()));
     if (flights.isEmpty()) {
       pace.onFirstBatch();
     }
     flights.add(flight);
-    context.peers().onFirstTries(1);
     dispatchedAtNanos = context.nowNanos();
     StreamInfo stream = assign(flight);
     if (stream != null && context.nowNanos() - waryUntilNanos < 0) {
@@ -161,15 +170,16 @@ final class Dispatcher {
       return;
     }
     listener.onLoad(flight.batch.flow(), reply.overloaded());
-    if (!flight.awaitsCredit
-        || flight.recalled
+    if ((flight.state != State.ASKING
+            && flight.state != State.REMINDED
+            && flight.state != State.HELD)
         || flight.ids.getLast() != reply.batch()
         || !(flight.stream instanceof StreamInfo stream)) {
       return;
     }
     switch (reply.kind()) {
       case GRANTED -> sendRows(flight, stream);
-      case HELD -> flight.held = true;
+      case HELD -> flight.state = flight.state == State.ASKING ? State.ASKING : State.HELD;
       case DENIED -> {
         rest(flight, reply.stream());
         if (reply.overloaded()) {
@@ -185,22 +195,21 @@ final class Dispatcher {
       return;
     }
     long cut = appended.cut();
-    boolean present = flight.stream != null && flight.ids.getLast() == appended.batch();
+    boolean present = flight.state != State.RESTING && flight.ids.getLast() == appended.batch();
     listener.onLoad(flight.batch.flow(), appended.overloaded());
     flight.holders.remove(appended.batch());
     flight.deliveries.onRefused(appended, context.nowNanos());
     if (cut > 0 && flight.deliveries.isFinal(cut)) {
       forget(flight);
       if (present) {
-        long tookNanos = context.nowNanos() - flight.sentAtNanos;
+        Retry retry = flight.retry;
         lastCommits.put(
-            flight.batch.flow(),
-            new Commit(appended.stream(), writer, flight.sentAtNanos, tookNanos));
-        prefixes(flight).onPrompt(appended.stream(), flight.sentAtNanos);
+            flight.batch.flow(), new Commit(writer, retry.sentAtNanos(), retry.waitedNanos()));
+        prefixes(flight).onPrompt(appended.stream(), retry.sentAtNanos());
       }
       long earliestCut = flight.deliveries.earliestCut(appended.batch(), cut);
       context.feed().await(cut, writer, () -> listener.onCommitted(flight.batch, cut, earliestCut));
-    } else if (flight.recalled) {
+    } else if (flight.state == State.RECALLED) {
       onTurnedAway(appended.stream());
       denyIfNowhere(flight);
     } else if (present) {
@@ -227,7 +236,7 @@ final class Dispatcher {
   }
 
   private void rest(Flight flight, int stream) {
-    flight.stream = null;
+    flight.state = State.RESTING;
     if (context.map().isOpen(stream)) {
       flight.restNanos = Math.max(LULL_NANOS, 2 * flight.restNanos);
     }
@@ -256,20 +265,17 @@ final class Dispatcher {
       return null;
     }
     if (!context.map().header().pressure().isEmpty()) {
-      flight.stream = null;
+      flight.state = State.RESTING;
       denyIfNowhere(flight);
       return null;
     }
-    StreamInfo stream = prefixes(flight).choose(flight.lastStream);
-    flight.lastStream = stream;
+    StreamInfo stream = prefixes(flight).choose(flight.stream);
     flight.stream = stream;
-    flight.restless = false;
-    flight.sentAtNanos = context.nowNanos();
-    flight.probedAtNanos = flight.sentAtNanos;
+    flight.state = stream == null ? State.RESTING : State.ASKING;
     if (stream != null) {
+      flight.retry.onSent(stream.writer());
       flight.ids.add(context.peers().newId());
       byId.put(flight.ids.getLast(), flight);
-      flight.lengthAtSend = context.cuts().progress(stream.id()).length();
     }
     return stream;
   }
@@ -285,14 +291,12 @@ final class Dispatcher {
   }
 
   private void askCredit(Flight flight, StreamInfo stream) {
-    flight.awaitsCredit = true;
-    flight.held = false;
     context.send(
         stream.writer(), new AskCredit(flight.ids.getLast(), stream.id(), flight.batch.flow()));
   }
 
   private void sendRows(Flight flight, StreamInfo stream) {
-    flight.awaitsCredit = false;
+    flight.state = State.SENT;
     long id = flight.ids.getLast();
     flight.holders.put(id, stream);
     flight.deliveries.onSent(
@@ -320,24 +324,19 @@ final class Dispatcher {
         .forEach(this::forget);
     long commitNanos = pace.commitNanos();
     for (Flight flight : List.copyOf(flights)) {
-      long waitedNanos = context.nowNanos() - flight.sentAtNanos;
-      if (flight.recalled || isOutOfTime(flight, commitNanos)) {
+      if (flight.state == State.RECALLED || isOutOfTime(flight, commitNanos)) {
         recall(flight);
-      } else if (flight.stream == null) {
-        if (waitedNanos >= flight.restNanos) {
-          reassign(flight);
-        }
-      } else if (context.peers().isDisconnected(flight.stream.writer())) {
+      } else if (flight.state != State.RESTING && flight.stream instanceof StreamInfo stream) {
+        look(flight, stream);
+      } else if (flight.retry.waitedNanos() >= flight.restNanos) {
         reassign(flight);
-      } else if (waitedNanos >= lateAfterNanos(flight)) {
-        chase(flight, flight.stream, waitedNanos);
       }
       sweeper.later();
     }
   }
 
   /** Twice the last commit's time. One that an election held up must not count in full. */
-  private long lateAfterNanos(Flight flight) {
+  private long probeNanos(Flight flight) {
     long mostNanos = PROBE_NANOS + 2 * context.view().cutGapNanos();
     return lastCommits.get(flight.batch.flow()) instanceof Commit last
         ? Math.min(2 * last.tookNanos, mostNanos)
@@ -345,86 +344,56 @@ final class Dispatcher {
   }
 
   private void recall(Flight flight) {
-    if (!flight.recalled) {
-      flight.recalled = true;
+    if (flight.state != State.RECALLED) {
+      flight.state = State.RECALLED;
       withdraw(flight);
       denyIfNowhere(flight);
     }
   }
 
-  /** Sends a late batch again if that can help. */
-  private void chase(Flight flight, StreamInfo stream, long waitedNanos) {
+  /** Leaves a batch with its writer, or sends it to the next. */
+  private void look(Flight flight, StreamInfo stream) {
+    Retry retry = flight.retry;
     long slownessNanos = flight.batch.requests().slownessNanos();
-    if (context.nowNanos() - flight.probedAtNanos > PROBE_AGAIN.nanosAfter(waitedNanos)) {
-      flight.probedAtNanos = context.nowNanos();
-      context.peers().probe(stream.writer());
-    }
-    if (!context.map().isOpen(stream.id())
-        || isWorthLeaving(stream.writer(), waitedNanos, slownessNanos)) {
+    long probeNanos = probeNanos(flight);
+    long lateNanos = LULL_NANOS + slownessNanos + TIMES_USUAL * usualNanos(flight);
+    // The reply for a stream's last chunk may come after the news that it has closed.
+    Verdict verdict =
+        !context.map().isOpen(stream.id()) && retry.waitedNanos() >= probeNanos
+            ? Verdict.LOST
+            : retry.judge(probeNanos, lateNanos, slownessNanos);
+    if (retry.take(verdict)) {
+      if (verdict == Verdict.LATE) {
+        prefixes(flight).onSlow(stream);
+      }
       reassign(flight);
-    } else if (isOvertaken(flight, stream, slownessNanos)
-        || (flight.restless && isStuck(flight, stream, waitedNanos))) {
-      prefixes(flight).onSlow(stream);
-      reassign(flight);
-    } else if (waitedNanos > flight.timeoutNanos + 2 * slownessNanos) {
-      // One whose rows have not gone there yet can leave at no cost.
-      if (!flight.holders.containsKey(flight.ids.getLast())
-          || isStuck(flight, stream, waitedNanos)) {
+    } else if (retry.takeReminder(REMINDER_NANOS + 2 * slownessNanos)) {
+      waryUntilNanos = context.nowNanos() + WARY_NANOS;
+      if (flight.state == State.ASKING) {
+        // Its rows have not gone there, so asking elsewhere costs no more than asking again.
         prefixes(flight).onSlow(stream);
         reassign(flight);
       } else {
-        // Its next time-out would leave no time for a second try, so every sweep looks again.
-        flight.restless = mayLeave(flight);
-        // Another prefix would only add to the load, but the batch may have been lost on its way.
+        flight.state = flight.state == State.HELD ? State.HELD : State.REMINDED;
         askCredit(flight, stream);
       }
-      waryUntilNanos = context.nowNanos() + WARY_NANOS;
-      flight.timeoutNanos *= 2;
     }
   }
 
   /**
-   * A writer that answers probes is merely slow, and keeps its batches. One that has only just
-   * fallen silent may soon go on, so a batch leaves it only out of the budget for retries.
+   * How long another machine's writer would take now. The flow's last commit speaks for that, but
+   * ever less as it ages: if none follows, all writers may be stalled, as in an election. Or else
+   * the client waits for each reply, and only a try can tell. So the doubt ends when a second
+   * attempt is owed, unless the batch waits for the tiles, which it would do anywhere.
    */
-  private boolean isWorthLeaving(NodeId writer, long waitedNanos, long slownessNanos) {
-    long silentNanos = context.peers().silentNanos(writer);
-    return context.peers().isSilent(writer)
-        && (silentNanos > Math.max(LULL_NANOS + slownessNanos, waitedNanos / 2)
-            || (silentNanos > Math.max(slownessNanos, waitedNanos / 3)
-                && context.peers().mayRetry()));
-  }
-
-  /** Whether another stream has taken a far shorter time over a later batch of the same flow. */
-  private boolean isOvertaken(Flight flight, StreamInfo stream, long slownessNanos) {
+  private long usualNanos(Flight flight) {
+    long doubtNanos =
+        flight.state == State.HELD
+            ? Tuning.REQUEST_NANOS
+            : (Retry.OWED_AFTER_NANOS - LULL_NANOS) / TIMES_USUAL;
     return lastCommits.get(flight.batch.flow()) instanceof Commit last
-        && last.stream != stream.id()
-        && last.sentAtNanos - flight.sentAtNanos > LULL_NANOS + slownessNanos + 2 * last.tookNanos;
-  }
-
-  /** Whether the batch has waited long, and not because of the tiles. */
-  private static boolean mayLeave(Flight flight) {
-    return flight.timeoutNanos > TIMEOUT_NANOS && !flight.held;
-  }
-
-  /** Whether the batch may leave, and its stream has stood still or may be slow alone. */
-  private boolean isStuck(Flight flight, StreamInfo stream, long waitedNanos) {
-    return mayLeave(flight)
-        && (context.cuts().progress(stream.id()).length() == flight.lengthAtSend
-            || othersMayBeQuick(flight, stream, waitedNanos));
-  }
-
-  /**
-   * Nothing overtakes the batch of a client that waits for each reply. So an earlier one speaks for
-   * the other streams, and if there is none and none is on its way, only a try can tell.
-   */
-  private boolean othersMayBeQuick(Flight flight, StreamInfo stream, long waitedNanos) {
-    return (lastCommits.get(flight.batch.flow()) instanceof Commit last
-            && context.map().failApart(last.writer, stream.writer()))
-        ? 4 * last.tookNanos < waitedNanos
-        : flights.stream()
-            .allMatch(other ->
-                other.stream == null
-                    || !context.map().failApart(other.stream.writer(), stream.writer()));
+            && context.map().failApart(last.writer, flight.retry.node())
+        ? Math.max(last.tookNanos, Math.min(context.nowNanos() - last.sentAtNanos, doubtNanos))
+        : doubtNanos;
   }
 }

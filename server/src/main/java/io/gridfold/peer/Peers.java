@@ -47,6 +47,7 @@ public final class Peers {
     WHEN_SILENT
   }
 
+  final RetryBudget budget;
   private final NodeId self;
   private final Loop loop;
   private final Network network;
@@ -64,7 +65,6 @@ public final class Peers {
   private final List<Runnable> listeners = new ArrayList<>();
   private final ProbeTimeout timeout = new ProbeTimeout(PROBE_AFTER_NANOS);
   private final ReplyTimes times = new ReplyTimes();
-  private final RetryBudget budget;
   private final Pacer prober;
   private final Calls calls;
   private long nextId;
@@ -221,22 +221,13 @@ public final class Peers {
     }
   }
 
-  /**
-   * After how long a small request to a node that is alive is worth repeating, if {@link
-   * #mayRetry}.
-   */
+  /** After how long a small request to the node is later than usual. */
   public long lateAfterNanos(NodeId node) {
     return Tuning.HEDGE_NANOS + times.usualNanos(node);
   }
 
-  /** Each request earns a part of a retry. */
-  public void onFirstTries(int requests) {
-    budget.onFirstTries(requests);
-  }
-
-  /** Says whether a request to a node that is alive may be repeated, and if so, counts it. */
-  public boolean mayRetry() {
-    return budget.take(loop.nanoTime());
+  long nowNanos() {
+    return loop.nanoTime();
   }
 
   public boolean isSilent(NodeId node) {

@@ -1,6 +1,6 @@
 package io.gridfold.peer;
 
-import io.gridfold.env.Tuning;
+import io.gridfold.env.TokenBucket;
 
 /**
  * How many requests a node may repeat although the peer that it asked is alive. When one peer is in
@@ -14,26 +14,23 @@ final class RetryBudget {
   /** So that a node with nothing but stuck requests still gets on. */
   private static final double FOR_EACH_SECOND = 20;
 
-  private double left = MOST;
-  private long countedAtNanos;
+  private final TokenBucket retries;
 
   RetryBudget(long nowNanos) {
-    countedAtNanos = nowNanos;
+    retries = new TokenBucket(FOR_EACH_SECOND, MOST, nowNanos);
   }
 
-  void onFirstTries(int requests) {
-    left = Math.min(MOST, left + FOR_EACH_REQUEST * requests);
+  void onFirstTries(int requests, long nowNanos) {
+    retries.give(FOR_EACH_REQUEST * requests, nowNanos);
+  }
+
+  boolean hasAny(long nowNanos) {
+    long savedNanos = -retries.take(0, 0, nowNanos);
+    return savedNanos >= retries.nanosFor(1);
   }
 
   /** Says whether one request may be repeated, and if so, counts it. */
   boolean take(long nowNanos) {
-    double seconds = (double) (nowNanos - countedAtNanos) / Tuning.SECONDS;
-    left = Math.min(MOST, left + FOR_EACH_SECOND * seconds);
-    countedAtNanos = nowNanos;
-    if (left < 1) {
-      return false;
-    }
-    left--;
-    return true;
+    return retries.takeSaved(1, nowNanos);
   }
 }

@@ -6,9 +6,10 @@ import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
 import io.gridfold.peer.Peers;
+import io.gridfold.peer.Retry;
+import io.gridfold.peer.Retry.Verdict;
 import io.gridfold.reading.Buckets;
 import io.gridfold.tile.TileMessage.EndRead;
-import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
 import io.gridfold.tile.TileMessage.Results;
@@ -19,16 +20,15 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One try at a read, at one cut. It asks one replica for each share, in one message for each node,
- * and another replica when that one is silent or lacks the tile. When it is only behind, late or
- * full, another is asked if the retry budget allows, but none that the read keeps busy. No attempt
- * that may still win is given up: a replica that may be working is asked again, which it ignores if
- * it is. The first answer to each share counts, and no other. Owned by the main loop.
+ * and further ones by the {@link Retry} rule. No attempt that may still win is given up. The first
+ * answer to each share counts, and no other. Owned by the main loop.
  */
 final class Scatter {
   /** A small read that ends within this has no long search behind it. */
@@ -48,39 +48,63 @@ final class Scatter {
   }
 
   /** What all the tries at one read have in common. */
-  record Request(Question question, long deadlineNanos, boolean large) {}
+  record Request(Question question, long deadlineNanos, boolean large) {
+    long arrivedAtNanos() {
+      return deadlineNanos - Tuning.REQUEST_NANOS;
+    }
+  }
+
+  /** Where a share stands at a replica that has been asked. */
+  private enum Attempt {
+    /** It has not replied, and so may have pinned the cut's version. */
+    WORKING,
+    /** It will answer once it has reached the cut. */
+    BEHIND,
+    FAR_BEHIND,
+    FULL,
+    /** It does not have the tile. */
+    LACKING,
+    /** It no longer has the cut or the box. Nor will the others, so no further one is asked. */
+    OUTDATED;
+
+    boolean isOpen() {
+      return this == WORKING || this == BEHIND || this == FAR_BEHIND;
+    }
+  }
 
   private static final class Pending {
     final Share share;
-    final List<NodeId> asked = new ArrayList<>(1);
+    final Retry retry;
+    final Map<NodeId, Attempt> asked = new LinkedHashMap<>(2);
 
-    /** Those that will not answer, and those of them that do not have the tile. */
-    final List<NodeId> absent = new ArrayList<>(0);
-
-    final List<NodeId> lacking = new ArrayList<>(0);
-
-    /** Those asked that have not replied at all, and so may have pinned the cut's version. */
-    final List<NodeId> working = new ArrayList<>(1);
-
-    long askedAtNanos;
-    int tries;
-
-    /** How often those that would not answer have been given another chance. */
-    int rounds;
-
-    /** When it is worth asking again, although the last one asked is alive. */
-    long retryAtNanos;
-
-    /** A replica no longer had the cut or the box, so no further one is asked. */
-    boolean outdated;
-
-    /** It was late while the read kept its other replicas busy, so the first that ends gets it. */
-    boolean awaitsAFreeReplica;
+    /** After how long the latest attempt is late. */
+    long lateNanos;
 
     boolean done;
 
-    Pending(Share share) {
+    Pending(Share share, Retry retry) {
       this.share = share;
+      this.retry = retry;
+    }
+
+    boolean has(Predicate<Attempt> state, Predicate<NodeId> at) {
+      for (var attempt : asked.entrySet()) {
+        if (state.test(attempt.getValue()) && at.test(attempt.getKey())) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    List<NodeId> nodes(Predicate<Attempt> state) {
+      return asked.entrySet().stream()
+          .filter(attempt -> state.test(attempt.getValue()))
+          .map(Map.Entry::getKey)
+          .toList();
+    }
+
+    boolean isOutdated() {
+      return asked.containsValue(Attempt.OUTDATED);
     }
   }
 
@@ -91,12 +115,12 @@ final class Scatter {
   private final ReplicaChooser chooser;
   private final Request request;
   private final long cut;
-
-  /** Whether it is a query that is small by its parts, however many tiles it meets. */
-  private final boolean ordinary;
-
   private final List<Pending> shares = new ArrayList<>();
   private final Set<NodeId> nodes = new LinkedHashSet<>();
+
+  /** The shares that are about to be sent. */
+  private final Map<NodeId, List<Share>> outbox = new LinkedHashMap<>();
+
   private long lookAtNanos;
   private int unanswered;
   private boolean stuck;
@@ -110,15 +134,21 @@ final class Scatter {
     this.cut = cut;
     peers = context.peers();
     id = peers.newId();
-    planned.forEach(share -> shares.add(new Pending(share)));
-    ordinary = !request.question.parts().isEmpty() && !Read.isLarge(request.question.parts());
+    planned.forEach(
+        share -> shares.add(new Pending(share, new Retry(peers, request.arrivedAtNanos()))));
     lookAtNanos = context.nowNanos();
     unanswered = shares.size();
     large =
         request.large || (unanswered > Read.SMALL_SHARES && !request.question.parts().isEmpty());
-    peers.onFirstTries(shares.size());
     // Old tiles come first and have the most readers, so they can often join a newer one's node.
-    ask(shares.reversed(), Set.of());
+    for (Pending pending : shares.reversed()) {
+      if (untried(pending, Set.of()) instanceof NodeId node) {
+        ask(pending, node);
+      } else {
+        stuck = true;
+      }
+    }
+    flush();
   }
 
   State state() {
@@ -136,106 +166,205 @@ final class Scatter {
 
   private boolean areMostWell(Pending pending) {
     long well =
-        pending.asked.stream()
-            .filter(node -> !pending.lacking.contains(node) && !peers.isOutOfReach(node))
-            .count();
+        pending.nodes(state -> state != Attempt.LACKING).stream().filter(this::isInReach).count();
     return well > 0 && 2 * well >= pending.asked.size();
   }
 
   void onResults(NodeId from, Results results) {
     chooser.onWait(from, large, results.waitNanos());
-    var again = new ArrayList<Pending>(0);
     for (Result result : results.results()) {
       Pending pending = shares.get(result.share());
       if (pending.done) {
         continue;
       }
-      pending.working.remove(from);
       switch (result.outcome()) {
         case DONE -> {
-          if (pending.tries == 1 && result.equals(results.results().getFirst()) && isSmall()) {
-            peers.onReplyTook(from, context.nowNanos() - pending.askedAtNanos);
+          if (pending.retry.sends() == 1
+              && result.equals(results.results().getFirst())
+              && isSmall()) {
+            peers.onReplyTook(from, pending.retry.waitedNanos());
           }
           chooser.warmth.onReport(from, results.coldRanks());
           pending.done = true;
           unanswered--;
           request.question.onShare(pending.share, from, result.totals());
         }
-        case OUTDATED -> pending.outdated = true;
-        case ABSENT, BEHIND, OVERLOADED -> {
-          if (needsAnother(pending, from, result.outcome(), results.waitNanos())) {
-            again.add(pending);
-          }
-        }
+        case OUTDATED -> onRefused(pending, from, Attempt.OUTDATED);
+        case ABSENT -> onRefused(pending, from, Attempt.LACKING);
+        case OVERLOADED -> onRefused(pending, from, Attempt.FULL);
+        case BEHIND ->
+            onRefused(
+                pending,
+                from,
+                results.waitNanos() < Results.FAR_BEHIND_NANOS
+                    ? Attempt.BEHIND
+                    : Attempt.FAR_BEHIND);
       }
-      stuck |= !pending.done && pending.outdated && pending.working.isEmpty();
     }
-    askAgain(again, Set.of());
+    flush();
   }
 
-  private boolean needsAnother(Pending pending, NodeId from, Outcome outcome, long waitNanos) {
-    chooser.avoid(from, pending.share.tile());
-    overloaded |= outcome == Outcome.OVERLOADED;
-    if (outcome != Outcome.BEHIND) {
-      pending.absent.add(from);
+  private void onRefused(Pending pending, NodeId from, Attempt state) {
+    pending.asked.put(from, state);
+    overloaded |= state == Attempt.FULL;
+    if (state != Attempt.OUTDATED) {
+      chooser.avoid(from, pending.share.tile());
     }
-    pending.lacking.remove(from);
-    if (outcome == Outcome.ABSENT) {
-      pending.lacking.add(from);
-    }
-    boolean lost = pending.absent.containsAll(pending.asked);
-    if (pending.outdated || !(lost || from.equals(pending.asked.getLast()))) {
-      return false;
-    }
-    NodeId next = another(pending, Set.of(), Set.of());
-    // None of these has any work done twice.
-    boolean free =
-        outcome == Outcome.ABSENT
-            || (outcome == Outcome.BEHIND && waitNanos >= Results.FAR_BEHIND_NANOS)
-            || (outcome == Outcome.OVERLOADED && context.self().equals(next))
-            || (next != null && (!context.map().isUp(next) || peers.isDisconnected(next)));
-    if (next != null && (free || peers.mayRetry())) {
-      return true;
-    }
-    stuck |= lost || (pending.rounds > 0 && awaitsOnlyTheDown(pending));
-    return false;
+    look(pending, Set.of());
   }
 
-  /** Probes the replicas that are late, passes over those that are silent, and asks again. */
+  /** Looks after the shares that have no answer yet. */
   void hedge() {
     long now = context.nowNanos();
     if (now - lookAtNanos < 0) {
       return;
     }
     lookAtNanos = now + shares.size() * LOOK_GAP_NANOS_A_SHARE;
-    var again = new ArrayList<Pending>(0);
     Set<NodeId> busy = busyNodes();
     for (Pending pending : shares) {
-      if (pending.done || pending.asked.isEmpty()) {
-        continue;
-      }
-      boolean slow =
-          peers.isDisconnected(pending.asked.getLast())
-              || now - pending.askedAtNanos
-                  > Peers.PROBE_AFTER_NANOS + peers.meanReplyNanos(pending.asked.getLast());
-      if (slow) {
-        peers.probe(pending.asked.getLast());
-        (pending.absent.isEmpty() ? pending.working : awaited(pending)).forEach(peers::probe);
-      }
-      boolean refused = pending.outdated || !pending.absent.isEmpty();
-      boolean hopeless = (slow || refused) && !mayStillWin(pending);
-      if (((refused || hopeless) && isObsolete(pending.share)) || (pending.outdated && hopeless)) {
-        stuck = true;
-      } else if (slow && isStranded(pending)) {
-        turnBack(pending, again);
-      } else if ((slow && peers.isSilent(pending.asked.getLast()) && hasAnother(pending, busy))
-          || ((now - pending.retryAtNanos > 0
-                  || (pending.awaitsAFreeReplica && hasAnother(pending, busy)))
-              && (isLastChance(pending) || isScan() || peers.mayRetry()))) {
-        again.add(pending);
+      if (!pending.done) {
+        look(pending, busy);
       }
     }
-    askAgain(again, busy);
+    flush();
+  }
+
+  /** Leaves a share where it is, sends it to the next replica, or finds that none will answer. */
+  private void look(Pending pending, Set<NodeId> busy) {
+    Verdict verdict = judge(pending);
+    if (stuck || verdict == Verdict.ON_TIME) {
+      return;
+    }
+    if (pending.asked.size() > 1) {
+      pending.nodes(Attempt::isOpen).forEach(peers::probe);
+    }
+    if (needsNewerCut(pending)) {
+      stuck = true;
+    } else if (next(pending, verdict, busy) instanceof NodeId node) {
+      hedged = true;
+      ask(pending, node);
+    } else if (isTurnedAway(pending)) {
+      stuck = true;
+    } else {
+      remind(pending);
+    }
+  }
+
+  private Verdict judge(Pending pending) {
+    NodeId node = pending.retry.node();
+    long probeNanos = Peers.PROBE_AFTER_NANOS + peers.meanReplyNanos(node);
+    return switch (pending.asked.getOrDefault(node, Attempt.LACKING)) {
+      case WORKING -> pending.retry.judge(probeNanos, pending.lateNanos, 0);
+      case BEHIND -> pending.retry.judge(probeNanos, 0, 0);
+      case FULL -> Verdict.LATE;
+      case FAR_BEHIND, LACKING, OUTDATED -> Verdict.LOST;
+    };
+  }
+
+  private boolean needsNewerCut(Pending pending) {
+    return mayStillWin(pending)
+        ? pending.has(state -> !state.isOpen(), _ -> true) && isObsolete(pending.share)
+        : pending.isOutdated() || isObsolete(pending.share);
+  }
+
+  /** The replica that gets a new attempt now, if any. */
+  private @Nullable NodeId next(Pending pending, Verdict verdict, Set<NodeId> busy) {
+    boolean full = pending.asked.get(pending.retry.node()) == Attempt.FULL;
+    if (pending.isOutdated() || !(full || pending.retry.allows(verdict))) {
+      return null;
+    }
+    NodeId node = untried(pending, busy);
+    if (node == null) {
+      node = refuser(pending);
+      Verdict there = pending.asked.get(node) == Attempt.FULL ? Verdict.LATE : Verdict.LOST;
+      return node != null && pending.retry.take(there) ? node : null;
+    }
+    // The budget spares peers that are alive.
+    boolean free =
+        (full && node.equals(context.self()))
+            || !context.map().isUp(node)
+            || peers.isDisconnected(node);
+    return free || pending.retry.take(verdict) ? node : null;
+  }
+
+  /** A busy node is taken only if nobody else is at work on the share. */
+  private @Nullable NodeId untried(Pending pending, Set<NodeId> busy) {
+    List<NodeId> cold = pending.asked.isEmpty() ? List.of() : tooCold(pending);
+    Predicate<NodeId> passedOver =
+        node ->
+            pending.asked.containsKey(node)
+                || cold.contains(node)
+                || (busy.contains(node) && mayStillWin(pending));
+    return chooser.choose(
+        pending.share,
+        passedOver,
+        outbox.keySet(),
+        large,
+        isPiece(pending.share),
+        shares.size() > 2);
+  }
+
+  /**
+   * The replicas that would search their files, while one that has the share in memory is merely
+   * busy. That costs tens of times as much, and so would feed the overload. One that is long
+   * overdue though it has reported no queue may hang, and does not count as busy.
+   */
+  private List<NodeId> tooCold(Pending pending) {
+    if (!(context.map().tile(pending.share.tile()) instanceof Tile tile)) {
+      return List.of();
+    }
+    List<NodeId> warm = chooser.warmth.among(tile.replicas(), pending.share);
+    boolean overdue = pending.retry.untilOwedNanos() <= 0;
+    return pending.has(
+            state -> state == Attempt.WORKING || state == Attempt.FULL,
+            node ->
+                warm.contains(node)
+                    && isInReach(node)
+                    && !(overdue && chooser.waitNanos(node, large) == 0))
+        ? tile.replicas().stream().filter(node -> !warm.contains(node)).toList()
+        : List.of();
+  }
+
+  /**
+   * While a share waits only for replicas that are out of reach, those that refused it take turns
+   * at growing gaps: a tile opens and a queue drains within moments.
+   */
+  private @Nullable NodeId refuser(Pending pending) {
+    return isTurnedAway(pending)
+            || pending.has(Attempt::isOpen, this::isInReach)
+            || pending.retry.waitedNanos() < secondAsks(pending) * Peers.PROBE_AFTER_NANOS
+        ? null
+        : inTurn(pending, state -> !state.isOpen());
+  }
+
+  private static int secondAsks(Pending pending) {
+    return pending.retry.attempts() - pending.asked.size();
+  }
+
+  /** Whether no replica has the share, or only one that is down while the others stay full. */
+  private boolean isTurnedAway(Pending pending) {
+    boolean staysFull =
+        pending.asked.containsValue(Attempt.FULL)
+            && (secondAsks(pending) > 0 || !pending.retry.allows(Verdict.LATE));
+    return !pending.has(Attempt::isOpen, node -> !staysFull || context.map().isUp(node));
+  }
+
+  /** A replica that is at work on the share ignores this. */
+  private void remind(Pending pending) {
+    Retry retry = pending.retry;
+    if (retry.allows(Verdict.LATE)
+        && retry.takeReminder(pending.lateNanos)
+        && inTurn(pending, pending.isOutdated() ? Attempt.WORKING::equals : Attempt::isOpen)
+            instanceof NodeId node
+        && retry.take(Verdict.LATE)) {
+      hedged = true;
+      post(pending, node);
+    }
+  }
+
+  private @Nullable NodeId inTurn(Pending pending, Predicate<Attempt> state) {
+    List<NodeId> ordered = peers.inTurn(pending.nodes(state), pending.retry.sends());
+    return ordered.isEmpty() ? null : ordered.getFirst();
   }
 
   /**
@@ -247,63 +376,15 @@ final class Scatter {
       return Set.of();
     }
     var busy = new HashSet<NodeId>();
-    shares.stream().filter(one -> !one.done).forEach(one -> busy.addAll(one.working));
+    shares.stream()
+        .filter(one -> !one.done)
+        .forEach(one -> busy.addAll(one.nodes(Attempt.WORKING::equals)));
     return busy;
-  }
-
-  /** Those asked that have not turned the share away. */
-  private static List<NodeId> awaited(Pending pending) {
-    return pending.asked.stream().filter(node -> !pending.absent.contains(node)).toList();
-  }
-
-  private boolean awaitsOnlyTheDown(Pending pending) {
-    return awaited(pending).stream().noneMatch(context.map()::isUp);
-  }
-
-  /** Whether some replicas have turned the share away, and all the others are out of reach. */
-  private boolean isStranded(Pending pending) {
-    return !pending.outdated
-        && !pending.absent.isEmpty()
-        && awaited(pending).stream().allMatch(peers::isOutOfReach)
-        && !hasAnother(pending);
-  }
-
-  /**
-   * Goes back to the replicas that turned a stranded share away, at growing gaps: a tile opens and
-   * a queue drains within moments. The silent ones may still win. If those are down and the others
-   * stay full, the read is refused, as it is when all are full.
-   */
-  private void turnBack(Pending pending, List<Pending> again) {
-    if (context.nowNanos() - pending.askedAtNanos < pending.rounds * Peers.PROBE_AFTER_NANOS) {
-      return;
-    }
-    boolean full = !pending.lacking.containsAll(pending.absent);
-    boolean down = awaitsOnlyTheDown(pending);
-    if (full && ((down && pending.rounds > 0) || !peers.mayRetry())) {
-      stuck |= down;
-      return;
-    }
-    pending.rounds++;
-    pending.asked.removeAll(pending.absent);
-    pending.absent.clear();
-    again.add(pending);
-  }
-
-  /** An ordinary query may ask a second replica whatever the budget, before its cut is gone. */
-  private boolean isLastChance(Pending pending) {
-    return pending.asked.size() == 1
-        && untilLastChanceNanos() <= 0
-        && ordinary
-        && hasAnother(pending);
-  }
-
-  private long untilLastChanceNanos() {
-    return request.deadlineNanos - Tuning.REQUEST_NANOS + Read.ASK_AGAIN_NANOS - context.nowNanos();
   }
 
   /** Tells the nodes that may still be working on the read, other than those given, to stop. */
   void end(Set<NodeId> keeping) {
-    long ageNanos = context.nowNanos() - (request.deadlineNanos - Tuning.REQUEST_NANOS);
+    long ageNanos = context.nowNanos() - request.arrivedAtNanos();
     if (isSmall() && ageNanos < BRIEF_NANOS && !request.question.future().isCancelled()) {
       // A message for each node would cost more than the searches that it could still spare.
       return;
@@ -316,7 +397,11 @@ final class Scatter {
   }
 
   private boolean mayStillWin(Pending pending) {
-    return !pending.working.stream().allMatch(peers::isOutOfReach);
+    return pending.has(Attempt.WORKING::equals, this::isInReach);
+  }
+
+  private boolean isInReach(NodeId node) {
+    return !peers.isOutOfReach(node);
   }
 
   /** Whether the map has since taken the share's tile, or some of its box, away. */
@@ -326,31 +411,11 @@ final class Scatter {
         && map.datasetOf(tile).retained(tile.box()).contains(share.clip()));
   }
 
-  private boolean hasAnother(Pending pending) {
-    return hasAnother(pending, Set.of());
-  }
-
-  private boolean hasAnother(Pending pending, Set<NodeId> busy) {
-    return another(pending, Set.of(), busy) != null;
-  }
-
-  /** A busy node is taken only if nobody else is at work on the share. */
-  private @Nullable NodeId another(Pending pending, Set<NodeId> chosen, Set<NodeId> busy) {
-    if (pending.outdated) {
-      return null;
-    }
-    Predicate<NodeId> passedOver =
-        node -> pending.asked.contains(node) || (busy.contains(node) && mayStillWin(pending));
-    return chooser.choose(
-        pending.share, passedOver, chosen, large, isPiece(pending.share), shares.size() > 2);
-  }
-
   private boolean isPiece(Share share) {
     List<Buckets> parts = request.question.parts();
     return !parts.isEmpty() && parts.get(share.part()).asked() != null;
   }
 
-  /** Opening a scan twice doubles no work, only the memory that it holds. */
   private boolean isScan() {
     return request.question.parts().isEmpty();
   }
@@ -359,50 +424,34 @@ final class Scatter {
     return !isScan() && !large;
   }
 
-  private void askAgain(List<Pending> pendings, Set<NodeId> busy) {
-    if (!pendings.isEmpty()) {
-      hedged = true;
-      ask(pendings, busy);
-    }
-  }
-
-  private void ask(List<Pending> pendings, Set<NodeId> busy) {
-    var byNode = new LinkedHashMap<NodeId, List<Share>>();
-    long now = context.nowNanos();
-    long leftNanos = request.deadlineNanos - now;
-    for (Pending pending : pendings) {
-      NodeId node = another(pending, byNode.keySet(), busy);
-      pending.awaitsAFreeReplica = node == null && !busy.isEmpty() && hasAnother(pending);
-      if (node != null) {
-        pending.asked.add(node);
-        pending.working.add(node);
-      } else if ((node = toRemind(pending)) == null) {
-        stuck = true;
-        continue;
-      }
-      pending.askedAtNanos = now;
-      long lateNanos = peers.lateAfterNanos(node) + 2 * chooser.waitNanos(node, large);
-      // A large read is slow anywhere, and asking soon would only double the work.
-      long waitNanos =
-          (lateNanos << Math.min(pending.tries, 4)) + (large || isScan() ? leftNanos / 3 : 0);
+  private void ask(Pending pending, NodeId node) {
+    Retry retry = pending.retry;
+    retry.onSent(node);
+    pending.asked.put(node, Attempt.WORKING);
+    // A large read is slow anywhere, and asking soon would only double the work.
+    pending.lateNanos =
+        retry.backedOff(peers.lateAfterNanos(node) + 2 * chooser.waitNanos(node, large))
+            + (isSmall() ? 0 : leftNanos() / 3);
+    if (retry.attempts() == 1) {
       // A second replica is of use only while it has the cut.
-      pending.retryAtNanos =
-          now
-              + (pending.tries == 0
-                  ? Math.min(waitNanos, Math.max(untilLastChanceNanos(), Tuning.HEDGE_NANOS))
-                  : waitNanos);
-      pending.tries++;
-      byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(pending.share);
+      pending.lateNanos =
+          Math.min(pending.lateNanos, Math.max(retry.untilOwedNanos(), Tuning.HEDGE_NANOS));
     }
-    nodes.addAll(byNode.keySet());
-    byNode.forEach((node, its) -> context.send(node, read(its, leftNanos)));
+    post(pending, node);
   }
 
-  /** Each replica that may yet answer in turn, since the read or its answer may have been lost. */
-  private @Nullable NodeId toRemind(Pending pending) {
-    var left = new ArrayList<>(pending.outdated ? pending.working : pending.asked);
-    left.removeAll(pending.absent);
-    return left.isEmpty() ? null : peers.inTurn(left, pending.tries).getFirst();
+  private void post(Pending pending, NodeId node) {
+    outbox.computeIfAbsent(node, _ -> new ArrayList<>()).add(pending.share);
+  }
+
+  private void flush() {
+    nodes.addAll(outbox.keySet());
+    outbox.forEach((node, its) -> context.send(node, read(its, leftNanos())));
+    outbox.clear();
+  }
+
+  private long leftNanos() {
+    return request.deadlineNanos - context.nowNanos();
   }
 
   /** It carries only the parts that its shares fill. */

@@ -1,8 +1,8 @@
 package io.gridfold.tile;
 
 import io.gridfold.env.Tuning;
+import io.gridfold.peer.Retry;
 import io.gridfold.store.TileVersion;
-import io.gridfold.tile.TileMessage.Read;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * the main loop.
  */
 final class Versions {
-  private static final long KEEP_NANOS = Read.ASK_AGAIN_NANOS + Tuning.SECONDS / 2;
+  /** A query's second attempt must still find its cut. */
+  private static final long KEEP_NANOS = Retry.OWED_AFTER_NANOS + Tuning.SECONDS / 2;
 
   private record Kept(long cut, TileVersion version, long atNanos) {}
 

@@ -10,9 +10,9 @@ class RetryBudgetTest {
 
   @Test
   void afterABurstRetriesAreATenthOfTheFirstTries() {
-    budget.onFirstTries(1_000_000);
+    budget.onFirstTries(1_000_000, 0);
     assertEquals(RetryBudget.MOST, takeAll(0));
-    budget.onFirstTries(1_000);
+    budget.onFirstTries(1_000, 0);
     assertEquals(100, takeAll(0));
   }
 
