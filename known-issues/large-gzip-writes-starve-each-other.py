@@ -1,4 +1,4 @@
-"""Legal writes that are sent again after each 429 must get through to an idle node. Large gzipped ones refuse each other.
+"""Legal writes that are sent again after each 429 must get through to an idle node. That holds for large gzipped ones that come at once.
 
 Each client waits as Retry-After says. In the control the same clients take turns.
 """
@@ -43,8 +43,7 @@ def trial() -> Verdict:
         client.join()
     if set(statuses) - {200, 429}:
         raise NoTrial(f"the writes got {set(statuses)}")
-    # The last to try has the node to itself.
-    return statuses.count(200) <= 1, (
+    return statuses.count(200) < CLIENTS, (
         f"{statuses.count(200)} of {CLIENTS} writes were taken in {time.monotonic() - began:.0f} s, with {statuses.count(429)} refusals")
 
 

@@ -6,6 +6,6 @@
 
 **Cause, by reading.** A gzipped body leases memory as it is parsed, and then asks for six times as much, which fails while the others hold theirs. The fixed `Retry-After` keeps the clients in step.
 
-**Not fixed, and no fix was tried.** It needs requests to wait for memory in order of age, where today they are refused at once. Nothing is lost or wrong.
+**Fixed** by letting [large writes wait for memory in order](../one-memory-queue.md). Nothing was lost or wrong.
 
-**Test.** `large-gzip-writes-starve-each-other`, which is expected to fail.
+**Test.** `large-gzip-writes-starve-each-other`, which now demands that all five are stored, and `RequestMemoryTest`.

@@ -10,13 +10,12 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Turns one write's body into rows, within the memory that it can lease. It works in two steps so
+ * Turns one write's body into rows, and says how much memory that needs. It works in two steps so
  * that the body can be let go between them. One thread uses it at a time.
  */
 record BodyParser(
@@ -27,7 +26,7 @@ record BodyParser(
     long nowMillis) {
   private static final int BATCH_ROWS = Rows.batchSize(8192);
 
-  /** A body up to this size is parsed in one piece, under a lease for its worst case. */
+  /** A body up to this size is parsed in one piece. */
   private static final int SMALL_BYTES = 128 << 10;
 
   private static final int WORST_HEAP_BYTES_A_BYTE = 8;
@@ -37,39 +36,43 @@ record BodyParser(
 
   private static final int PARSER_BYTES = 1 << 20;
 
-  /** For choosing a thread. */
   long expectedTextBytes(byte[] bytes, int length) {
     return gzip ? GzipBody.expectedBytes(bytes, length) : length;
+  }
+
+  /**
+   * What to reserve before parsing, which for usual rows covers storing them too. Half of all is
+   * enough to parse any request that can be stored, and keeps a second such one waiting.
+   */
+  long peakBytes(byte[] bytes, int length) {
+    return Math.clamp(
+        Math.min(
+            WORST_HEAP_BYTES_A_BYTE * expectedTextBytes(bytes, length),
+            length + lease.mostBytes() / 2),
+        lease.bytes(),
+        lease.mostBytes());
+  }
+
+  /** What the rows take with the copies that the service will make. */
+  static long storingBytes(List<Parsed> batches) {
+    return COPIES_WHILE_STORING * heapBytes(batches);
   }
 
   /** Gives one batch or more. */
   List<Parsed> parse(byte[] bytes, int length) {
     if (length == 0 || (!gzip && length <= SMALL_BYTES)) {
-      lease.resize((long) length * WORST_HEAP_BYTES_A_BYTE);
-      return List.of(parseWhole(length == bytes.length ? bytes : Arrays.copyOf(bytes, length)));
+      byte[] text = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+      return List.of(Input.parse(format, options, text, nowMillis));
     }
     try (InputStream in =
         gzip ? new GzipBody(bytes, length) : new ByteArrayInputStream(bytes, 0, length)) {
-      long textBytes = expectedTextBytes(bytes, length);
-      if (textBytes > SMALL_BYTES) {
-        return parseInBatches(in);
-      }
-      lease.grow(textBytes * WORST_HEAP_BYTES_A_BYTE);
-      byte[] start = in.readNBytes((int) textBytes + 1);
-      return start.length <= textBytes
-          ? List.of(parseWhole(start))
-          : parseInBatches(new SequenceInputStream(new ByteArrayInputStream(start), in));
+      return parseInBatches(in, bytes.length);
     } catch (IOException e) {
       throw GzipBody.refusal(e);
     }
   }
 
-  private Parsed parseWhole(byte[] text) {
-    return Input.parse(format, options, text, nowMillis);
-  }
-
-  private List<Parsed> parseInBatches(InputStream in) throws IOException {
-    lease.grow(PARSER_BYTES);
+  private List<Parsed> parseInBatches(InputStream in, long bodyBytes) throws IOException {
     var batches = new ArrayList<Parsed>();
     try {
       Input.stream(
@@ -79,10 +82,10 @@ record BodyParser(
           () -> nowMillis,
           BATCH_ROWS,
           batch -> {
-            Rows rows = batch.rows();
-            lease.grow((long) rows.heapBytes() - sensorBytes(batch) + rows.sensorBytes().length);
             batches.add(batch);
             requireFit(batches);
+            // A gzip body's word for its size may be too low.
+            lease.resize(Math.max(lease.bytes(), bodyBytes + PARSER_BYTES + arrayBytes(batches)));
           });
     } catch (BadInputException e) {
       // Damage or excess in the rest is the truer cause.
@@ -109,9 +112,7 @@ record BodyParser(
     }
   }
 
-  /** Makes one of the batches, and leases for it and for the copies that the service will make. */
-  Parsed join(List<Parsed> batches) {
-    lease.resize(COPIES_WHILE_STORING * heapBytes(batches));
+  static Parsed join(List<Parsed> batches) {
     if (batches.size() == 1) {
       return batches.getFirst();
     }
@@ -130,7 +131,13 @@ record BodyParser(
     return bytes;
   }
 
-  private static int sensorBytes(Parsed batch) {
-    return batch.rows().sensorOffsets()[batch.rows().size()];
+  /** With the room for sensors that the batches have not used. */
+  private static long arrayBytes(List<Parsed> batches) {
+    long bytes = heapBytes(batches);
+    for (Parsed batch : batches) {
+      Rows rows = batch.rows();
+      bytes += rows.sensorBytes().length - rows.sensorOffsets()[rows.size()];
+    }
+    return bytes;
   }
 }

@@ -129,6 +129,29 @@ final class Exchange {
         channel.eventLoop());
   }
 
+  /**
+   * Goes on once the lease has this size. A large one waits for its turn, and gets 429 if that does
+   * not come in time.
+   */
+  void reserve(long bytes, Runnable next) {
+    if (!lease.needsTurn(bytes)) {
+      lease.resize(bytes);
+      next.run();
+      return;
+    }
+    long leftNanos = HttpLimits.MEMORY_WAIT.toNanos() - waitedNanos();
+    var timeout = channel.eventLoop().schedule(lease::stopWaiting, leftNanos, TimeUnit.NANOSECONDS);
+    await(
+        lease.reserve(bytes),
+        granted -> {
+          timeout.cancel(false);
+          if (!granted) {
+            throw MemoryBudget.full();
+          }
+          next.run();
+        });
+  }
+
   /** Holds a refusal back, which slows the clients that retry at once. */
   void refuseLate(HttpError refusal, long millis) {
     await(

@@ -22,6 +22,9 @@ record HttpLimits(
 
   static final int BODY_BYTES = 32 << 20;
 
+  /** A large body may wait so long for memory, and its write still ends within five seconds. */
+  static final Duration MEMORY_WAIT = Duration.ofSeconds(1);
+
   /**
    * A watch's socket buffer, and how much may wait behind it before the watch is dropped. The
    * system's default buffer would hide hours of old events.

@@ -1,49 +1,57 @@
 package io.gridfold.http;
 
+import io.gridfold.env.MemoryQueue;
+
 /**
- * Bounds the heap that requests in flight hold. Each client must leave free a part of what it holds
- * itself, so none can fill it. Any thread may lease from it.
+ * Shares the heap for requests in flight among clients. Each must leave free a part of what it
+ * holds itself, so none can fill it. Any thread may lease from it.
  */
 final class MemoryBudget {
   private final long limitBytes;
 
-  /** Its lock comes after a lease's. */
+  /** One request may need nearly all, and then the others still have this much. */
+  private final long spareBytes;
+
+  private final MemoryQueue queue;
+
+  /** Guarded by the queue's lock. */
   private final FairShares<Lease> leases = new FairShares<>();
 
   MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
+    spareBytes = limitBytes / 16;
+    queue = new MemoryQueue(limitBytes, limitBytes);
   }
 
   long usedBytes() {
-    synchronized (leases) {
-      return leases.total();
-    }
+    return queue.usedBytes();
   }
 
-  /** One request's share. Any thread may use it. */
-  final class Lease {
+  static HttpError full() {
+    return HttpError.overloaded("the node's memory for requests in flight is full");
+  }
+
+  /** One request's share. Any thread may use it, one at a time. */
+  final class Lease extends MemoryQueue.Claim {
     private final Client client;
-    private long bytes;
-    private boolean closed;
+    private volatile boolean closed;
 
     Lease(Client client) {
+      queue.super();
       this.client = client;
     }
 
     /** From now on it can only shrink, which ends any work that would take more. */
-    synchronized void close() {
+    void close() {
       closed = true;
+      stopWaiting();
     }
 
     /** Throws if its request has ended. */
-    synchronized void requireOpen() {
+    void requireOpen() {
       if (closed) {
         throw new HttpError(HttpError.Code.UNAVAILABLE, "the request has ended");
       }
-    }
-
-    synchronized long bytes() {
-      return bytes;
     }
 
     /** The largest share that there can ever be room for. */
@@ -51,55 +59,55 @@ final class MemoryBudget {
       return limitBytes;
     }
 
+    /** Whether growing to this size could keep a larger request out, and so must await its turn. */
+    boolean needsTurn(long newBytes) {
+      return newBytes > Math.max(bytes(), spareBytes) && newBytes <= limitBytes;
+    }
+
     /** Throws a 429 now if there is no room for an estimated share. It takes nothing. */
-    synchronized void expect(long estimatedBytes) {
-      synchronized (leases) {
-        long shareBytes = Math.min(estimatedBytes, limitBytes);
-        check(client, shareBytes, shareBytes - bytes);
+    void expect(long estimatedBytes) {
+      if (!fits(Math.min(estimatedBytes, limitBytes))) {
+        throw full();
       }
     }
 
     /** Changes the share's size, or throws a 429 or 413. Shrinking always works. */
-    synchronized void resize(long newBytes) {
-      long growth = newBytes - bytes;
-      if (growth == 0) {
-        return;
-      }
-      if (growth > 0) {
+    void resize(long newBytes) {
+      if (newBytes > bytes()) {
         requireOpen();
       }
-      synchronized (leases) {
-        if (growth > 0) {
-          check(client, newBytes, growth);
-        }
-        leases.put(this, client, newBytes);
+      if (newBytes > limitBytes) {
+        throw new HttpError(
+            HttpError.Code.TOO_LARGE,
+            "this request needs more than the "
+                + (limitBytes >> 20)
+                + " MiB that this node has for requests; send it in parts, or raise --memory");
       }
-      bytes = newBytes;
+      if (newBytes != bytes() && !trySet(newBytes)) {
+        throw full();
+      }
     }
 
-    synchronized void grow(long moreBytes) {
-      resize(bytes + moreBytes);
+    void grow(long moreBytes) {
+      resize(bytes() + moreBytes);
     }
-  }
 
-  private void check(Client client, long shareBytes, long growthBytes) {
-    if (shareBytes > limitBytes) {
-      throw new HttpError(
-          HttpError.Code.TOO_LARGE,
-          "this request needs more than the "
-              + (limitBytes >> 20)
-              + " MiB that this node has for requests; send it in parts, or raise --memory");
+    /**
+     * A client's large requests leave an eighth to its small ones, and those leave half of that.
+     */
+    @Override
+    protected long limitFor(long newBytes) {
+      long heldBytes = leases.heldBy(client) + newBytes - bytes();
+      long smallBytes = limitBytes / 64;
+      long reserveBytes =
+          newBytes > smallBytes ? Math.max(heldBytes / 7, smallBytes) : heldBytes / 15;
+      long largestBytes = Math.max(newBytes, leases.mostBesides(client));
+      return Math.max(limitBytes - reserveBytes, largestBytes + spareBytes);
     }
-    // A client's large requests leave an eighth to its small ones, and those leave half of that.
-    long heldBytes = leases.heldBy(client) + growthBytes;
-    long smallBytes = limitBytes / 64;
-    long reserveBytes =
-        shareBytes > smallBytes ? Math.max(heldBytes / 7, smallBytes) : heldBytes / 15;
-    // One request may need nearly all, and then other clients still have a sixteenth.
-    long largestBytes = Math.max(shareBytes, leases.mostBesides(client));
-    long roomBytes = Math.max(limitBytes - reserveBytes, largestBytes + limitBytes / 16);
-    if (leases.total() + growthBytes > roomBytes) {
-      throw HttpError.overloaded("the node's memory for requests in flight is full");
+
+    @Override
+    protected void onResized() {
+      leases.put(this, client, bytes());
     }
   }
 }

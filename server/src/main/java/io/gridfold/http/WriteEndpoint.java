@@ -45,13 +45,22 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
             exchange,
             HttpLimits.BODY_BYTES + (gzip ? GZIP_OVERHEAD_BYTES : 0),
             (bytes, length) ->
-                exchange.compute(
-                    parser.expectedTextBytes(bytes, length),
-                    () -> {
-                      requireRoom(write.dataset());
-                      return parser.parse(bytes, length);
-                    },
-                    batches -> join(exchange, write, parser, batches))));
+                exchange.reserve(
+                    parser.peakBytes(bytes, length),
+                    () -> parse(exchange, write, parser, bytes, length))));
+  }
+
+  private void parse(
+      Exchange exchange, WriteRequest write, BodyParser parser, byte[] bytes, int length) {
+    exchange.compute(
+        parser.expectedTextBytes(bytes, length),
+        () -> {
+          requireRoom(write.dataset());
+          return parser.parse(bytes, length);
+        },
+        batches ->
+            exchange.reserve(
+                BodyParser.storingBytes(batches), () -> join(exchange, write, batches)));
   }
 
   /** Asked again before parsing, so that refusing a flood costs little. */
@@ -61,11 +70,10 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
     }
   }
 
-  private void join(
-      Exchange exchange, WriteRequest write, BodyParser parser, List<Parsed> batches) {
+  private void join(Exchange exchange, WriteRequest write, List<Parsed> batches) {
     exchange.compute(
         batches.size() == 1 ? 0 : BodyParser.heapBytes(batches),
-        () -> parser.join(batches),
+        () -> BodyParser.join(batches),
         parsed -> {
           exchange.permit.claim(parsed.rows());
           String type = exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");

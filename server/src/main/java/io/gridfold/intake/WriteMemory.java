@@ -1,6 +1,7 @@
 package io.gridfold.intake;
 
 import io.gridfold.env.HeapShare;
+import io.gridfold.env.MemoryQueue;
 import io.gridfold.env.Tuning;
 
 /**
@@ -11,25 +12,26 @@ import io.gridfold.env.Tuning;
 public final class WriteMemory {
   private final long limitBytes;
   private final long pageBytes;
-  private long usedBytes;
+  private final MemoryQueue all;
 
-  /** The flows of this node's gateway, and those of all its streams' writers. */
-  private final Stage admitted = new Stage();
+  /**
+   * The flows of this node's gateway, and those of all its streams' writers. They come and go with
+   * the datasets, and so need a sum of their own.
+   */
+  private final MemoryQueue admitted;
 
-  private final Stage atWriters = new Stage();
-
-  /** Queues that come and go with the datasets, and so need a sum of their own. */
-  private static final class Stage {
-    long bytes;
-  }
+  private final MemoryQueue atWriters;
 
   public WriteMemory(Tuning tuning) {
     limitBytes = tuning.bytesFor(HeapShare.WRITE_QUEUES);
     pageBytes = tuning.pageBytes();
+    all = newSum();
+    admitted = newSum();
+    atWriters = newSum();
   }
 
   public Share newShare() {
-    return new Share(new Stage());
+    return new Share(newSum());
   }
 
   Share newGatewayShare() {
@@ -41,22 +43,22 @@ public final class WriteMemory {
   }
 
   /** One outsize request counts as a full share, so that the later queues can still take it. */
-  private long counted(long bytes) {
-    return Math.min(bytes, limitBytes / 2);
+  private MemoryQueue newSum() {
+    return new MemoryQueue(limitBytes, limitBytes / 2);
   }
 
   /** What one queue holds. */
   public final class Share {
-    private final Stage stage;
-    private long bytes;
+    private final MemoryQueue.Claim claim = all.new Claim();
+    private final MemoryQueue.Claim inStage;
 
-    private Share(Stage stage) {
-      this.stage = stage;
+    private Share(MemoryQueue stage) {
+      inStage = stage.new Claim();
     }
 
     /** An empty queue has room for anything. */
     public boolean hasRoom() {
-      return bytes == 0 || bytes < limitBytes - usedBytes;
+      return isEmpty() || claim.bytes() < all.freeBytes();
     }
 
     /**
@@ -65,25 +67,24 @@ public final class WriteMemory {
      * feeds.
      */
     boolean stageHasRoomFor(long more, Flow flow) {
-      long others = stage.bytes - counted(bytes);
+      long others = inStage.othersBytes();
       boolean favoured = more <= pageBytes || (flow.isLive() && more <= limitBytes / 16);
-      return others == 0 || others + counted(more) <= (favoured ? limitBytes : limitBytes / 4 * 3);
+      return others == 0
+          || others + all.counted(more) <= (favoured ? limitBytes : limitBytes / 4 * 3);
     }
 
     public boolean isEmpty() {
-      return bytes == 0;
+      return claim.bytes() == 0;
     }
 
     /** Adds bytes, or with a negative number gives them back. */
     public void add(long more) {
-      set(bytes + more);
+      set(claim.bytes() + more);
     }
 
     public void set(long newBytes) {
-      long more = counted(newBytes) - counted(bytes);
-      usedBytes += more;
-      stage.bytes += more;
-      bytes = newBytes;
+      claim.set(newBytes);
+      inStage.set(newBytes);
     }
   }
 }

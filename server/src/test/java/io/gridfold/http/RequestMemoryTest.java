@@ -5,8 +5,11 @@ import static io.gridfold.http.TestNode.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -15,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A query leases what it takes before it takes it, and gives all of it back. */
+/** A request leases what it takes before it takes it, and gives all of it back. */
 class RequestMemoryTest {
   private static final String POINT =
       "{'type':'Feature','id':'%s','properties':{'radius':9},'geometry':{'type':'Point','coordinates':[1,1]}}";
@@ -48,6 +51,32 @@ class RequestMemoryTest {
     String id = "ü".repeat(200);
     String text = post(SERIES + "&format=csv", point(id)).text();
     assertEquals(10_000, text.lines().filter(line -> line.startsWith(id + ",")).count());
+  }
+
+  /** Each needs nearly all the memory, so it cannot be stored while another holds its rows. */
+  @Test
+  void ofLargeGzippedWritesThatComeAtOnceOneIsAlwaysStored() throws Exception {
+    String text = TestNode.HEADER + "12345678,1799136000000,1,2,3\n".repeat(300_000);
+    byte[] body = TestNode.gzip(text.getBytes(StandardCharsets.UTF_8));
+    Supplier<Integer> write =
+        () ->
+            node.send(
+                    "POST",
+                    SPEED + "/readings",
+                    body,
+                    "Content-Type",
+                    "text/csv",
+                    "Content-Encoding",
+                    "gzip")
+                .status();
+    var sent =
+        IntStream.range(0, 5)
+            .mapToObj(_ -> CompletableFuture.supplyAsync(write, Thread::startVirtualThread))
+            .toList();
+    var statuses = sent.stream().map(CompletableFuture::join).toList();
+    assertTrue(statuses.contains(200), statuses::toString);
+    assertTrue(statuses.stream().allMatch(one -> one == 200 || one == 429), statuses::toString);
+    eventually("all is given back", () -> node.server.memoryInUseBytes() == 0);
   }
 
   @Test
