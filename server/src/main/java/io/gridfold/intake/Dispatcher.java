@@ -356,7 +356,7 @@ final class Dispatcher {
     Retry retry = flight.retry;
     long slownessNanos = flight.batch.requests().slownessNanos();
     long probeNanos = probeNanos(flight);
-    long lateNanos = LULL_NANOS + slownessNanos + TIMES_USUAL * usualNanos(flight);
+    long lateNanos = LULL_NANOS + slownessNanos + patienceNanos(flight);
     // The reply for a stream's last chunk may come after the news that it has closed.
     Verdict verdict =
         !context.map().isOpen(stream.id()) && retry.waitedNanos() >= probeNanos
@@ -381,19 +381,19 @@ final class Dispatcher {
   }
 
   /**
-   * How long another machine's writer would take now. The flow's last commit speaks for that, but
-   * ever less as it ages: if none follows, all writers may be stalled, as in an election. Or else
-   * the client waits for each reply, and only a try can tell. So the doubt ends when a second
-   * attempt is owed, unless the batch waits for the tiles, which it would do anywhere.
+   * A batch is later than usual once one that left well after it has been committed on another
+   * machine. If none has, all writers may be stalled, as in an election. Or else the client waits
+   * for each reply, and only a try can tell. So it is also late when its second attempt is owed,
+   * unless it waits for the tiles, which it would do anywhere.
    */
-  private long usualNanos(Flight flight) {
-    long doubtNanos =
-        flight.state == State.HELD
-            ? Tuning.REQUEST_NANOS
-            : (Retry.OWED_AFTER_NANOS - LULL_NANOS) / TIMES_USUAL;
-    return lastCommits.get(flight.batch.flow()) instanceof Commit last
-            && context.map().failApart(last.writer, flight.retry.node())
-        ? Math.max(last.tookNanos, Math.min(context.nowNanos() - last.sentAtNanos, doubtNanos))
-        : doubtNanos;
+  private long patienceNanos(Flight flight) {
+    long mostNanos =
+        flight.state == State.HELD ? Tuning.REQUEST_NANOS : Retry.OWED_AFTER_NANOS - LULL_NANOS;
+    if (!(lastCommits.get(flight.batch.flow()) instanceof Commit last
+        && context.map().failApart(last.writer, flight.retry.node()))) {
+      return mostNanos;
+    }
+    long overtakenNanos = context.nowNanos() - last.sentAtNanos + 2 * last.tookNanos;
+    return Math.max(TIMES_USUAL * last.tookNanos, Math.min(overtakenNanos, mostNanos));
   }
 }

@@ -1,5 +1,12 @@
 package io.gridfold.query;
 
+import static io.gridfold.query.Attempts.State.BEHIND;
+import static io.gridfold.query.Attempts.State.FAR_BEHIND;
+import static io.gridfold.query.Attempts.State.FULL;
+import static io.gridfold.query.Attempts.State.LACKING;
+import static io.gridfold.query.Attempts.State.OUTDATED;
+import static io.gridfold.query.Attempts.State.WORKING;
+
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterMap;
@@ -54,60 +61,6 @@ final class Scatter {
     }
   }
 
-  /** Where a share stands at a replica that has been asked. */
-  private enum Attempt {
-    /** It has not replied, and so may have pinned the cut's version. */
-    WORKING,
-    /** It will answer once it has reached the cut. */
-    BEHIND,
-    FAR_BEHIND,
-    FULL,
-    /** It does not have the tile. */
-    LACKING,
-    /** It no longer has the cut or the box. Nor will the others, so no further one is asked. */
-    OUTDATED;
-
-    boolean isOpen() {
-      return this == WORKING || this == BEHIND || this == FAR_BEHIND;
-    }
-  }
-
-  private static final class Pending {
-    final Share share;
-    final Retry retry;
-    final Map<NodeId, Attempt> asked = new LinkedHashMap<>(2);
-
-    /** After how long the latest attempt is late. */
-    long lateNanos;
-
-    boolean done;
-
-    Pending(Share share, Retry retry) {
-      this.share = share;
-      this.retry = retry;
-    }
-
-    boolean has(Predicate<Attempt> state, Predicate<NodeId> at) {
-      for (var attempt : asked.entrySet()) {
-        if (state.test(attempt.getValue()) && at.test(attempt.getKey())) {
-          return true;
-        }
-      }
-      return false;
-    }
-
-    List<NodeId> nodes(Predicate<Attempt> state) {
-      return asked.entrySet().stream()
-          .filter(attempt -> state.test(attempt.getValue()))
-          .map(Map.Entry::getKey)
-          .toList();
-    }
-
-    boolean isOutdated() {
-      return asked.containsValue(Attempt.OUTDATED);
-    }
-  }
-
   final long id;
   final boolean large;
   private final Context context;
@@ -115,7 +68,7 @@ final class Scatter {
   private final ReplicaChooser chooser;
   private final Request request;
   private final long cut;
-  private final List<Pending> shares = new ArrayList<>();
+  private final List<Attempts> shares = new ArrayList<>();
   private final Set<NodeId> nodes = new LinkedHashSet<>();
 
   /** The shares that are about to be sent. */
@@ -134,14 +87,13 @@ final class Scatter {
     this.cut = cut;
     peers = context.peers();
     id = peers.newId();
-    planned.forEach(
-        share -> shares.add(new Pending(share, new Retry(peers, request.arrivedAtNanos()))));
+    planned.forEach(share -> shares.add(new Attempts(context, share, request.arrivedAtNanos())));
     lookAtNanos = context.nowNanos();
     unanswered = shares.size();
     large =
         request.large || (unanswered > Read.SMALL_SHARES && !request.question.parts().isEmpty());
     // Old tiles come first and have the most readers, so they can often join a newer one's node.
-    for (Pending pending : shares.reversed()) {
+    for (Attempts pending : shares.reversed()) {
       if (untried(pending, Set.of()) instanceof NodeId node) {
         ask(pending, node);
       } else {
@@ -160,20 +112,13 @@ final class Scatter {
 
   /** Whether each share that is missing only waits for replicas that are behind or full. */
   boolean isOnlyBusy() {
-    return shares.stream()
-        .allMatch(pending -> pending.done || mayStillWin(pending) || areMostWell(pending));
-  }
-
-  private boolean areMostWell(Pending pending) {
-    long well =
-        pending.nodes(state -> state != Attempt.LACKING).stream().filter(this::isInReach).count();
-    return well > 0 && 2 * well >= pending.asked.size();
+    return shares.stream().allMatch(pending -> pending.done || pending.isOnlyBusy());
   }
 
   void onResults(NodeId from, Results results) {
     chooser.onWait(from, large, results.waitNanos());
     for (Result result : results.results()) {
-      Pending pending = shares.get(result.share());
+      Attempts pending = shares.get(result.share());
       if (pending.done) {
         continue;
       }
@@ -189,25 +134,23 @@ final class Scatter {
           unanswered--;
           request.question.onShare(pending.share, from, result.totals());
         }
-        case OUTDATED -> onRefused(pending, from, Attempt.OUTDATED);
-        case ABSENT -> onRefused(pending, from, Attempt.LACKING);
-        case OVERLOADED -> onRefused(pending, from, Attempt.FULL);
+        case OUTDATED -> onRefused(pending, from, OUTDATED);
+        case ABSENT -> onRefused(pending, from, LACKING);
+        case OVERLOADED -> onRefused(pending, from, FULL);
         case BEHIND ->
             onRefused(
                 pending,
                 from,
-                results.waitNanos() < Results.FAR_BEHIND_NANOS
-                    ? Attempt.BEHIND
-                    : Attempt.FAR_BEHIND);
+                results.waitNanos() < Results.FAR_BEHIND_NANOS ? BEHIND : FAR_BEHIND);
       }
     }
     flush();
   }
 
-  private void onRefused(Pending pending, NodeId from, Attempt state) {
+  private void onRefused(Attempts pending, NodeId from, Attempts.State state) {
     pending.asked.put(from, state);
-    overloaded |= state == Attempt.FULL;
-    if (state != Attempt.OUTDATED) {
+    overloaded |= state == FULL;
+    if (state != OUTDATED) {
       chooser.avoid(from, pending.share.tile());
     }
     look(pending, Set.of());
@@ -219,9 +162,11 @@ final class Scatter {
     if (now - lookAtNanos < 0) {
       return;
     }
-    lookAtNanos = now + shares.size() * LOOK_GAP_NANOS_A_SHARE;
+    // Under overload thousands are late, and the older a read is, the less a little more matters.
+    lookAtNanos =
+        now + shares.size() * LOOK_GAP_NANOS_A_SHARE + (now - request.arrivedAtNanos()) / 16;
     Set<NodeId> busy = busyNodes();
-    for (Pending pending : shares) {
+    for (Attempts pending : shares) {
       if (!pending.done) {
         look(pending, busy);
       }
@@ -230,54 +175,42 @@ final class Scatter {
   }
 
   /** Leaves a share where it is, sends it to the next replica, or finds that none will answer. */
-  private void look(Pending pending, Set<NodeId> busy) {
-    Verdict verdict = judge(pending);
+  private void look(Attempts pending, Set<NodeId> busy) {
+    Verdict verdict = pending.judge();
     if (stuck || verdict == Verdict.ON_TIME) {
       return;
     }
     if (pending.asked.size() > 1) {
-      pending.nodes(Attempt::isOpen).forEach(peers::probe);
+      pending.nodes(Attempts.State::isOpen).forEach(peers::probe);
     }
     if (needsNewerCut(pending)) {
       stuck = true;
     } else if (next(pending, verdict, busy) instanceof NodeId node) {
       hedged = true;
       ask(pending, node);
-    } else if (isTurnedAway(pending)) {
+    } else if (pending.isTurnedAway()) {
       stuck = true;
-    } else {
-      remind(pending);
+    } else if (pending.takeReminder() instanceof NodeId node) {
+      hedged = true;
+      post(pending, node);
     }
   }
 
-  private Verdict judge(Pending pending) {
-    NodeId node = pending.retry.node();
-    long probeNanos = Peers.PROBE_AFTER_NANOS + peers.meanReplyNanos(node);
-    return switch (pending.asked.getOrDefault(node, Attempt.LACKING)) {
-      case WORKING -> pending.retry.judge(probeNanos, pending.lateNanos, 0);
-      case BEHIND -> pending.retry.judge(probeNanos, 0, 0);
-      case FULL -> Verdict.LATE;
-      case FAR_BEHIND, LACKING, OUTDATED -> Verdict.LOST;
-    };
-  }
-
-  private boolean needsNewerCut(Pending pending) {
-    return mayStillWin(pending)
-        ? pending.has(state -> !state.isOpen(), _ -> true) && isObsolete(pending.share)
+  private boolean needsNewerCut(Attempts pending) {
+    return pending.mayStillWin()
+        ? pending.wasRefused() && isObsolete(pending.share)
         : pending.isOutdated() || isObsolete(pending.share);
   }
 
   /** The replica that gets a new attempt now, if any. */
-  private @Nullable NodeId next(Pending pending, Verdict verdict, Set<NodeId> busy) {
-    boolean full = pending.asked.get(pending.retry.node()) == Attempt.FULL;
+  private @Nullable NodeId next(Attempts pending, Verdict verdict, Set<NodeId> busy) {
+    boolean full = pending.latest() == FULL;
     if (pending.isOutdated() || !(full || pending.retry.allows(verdict))) {
       return null;
     }
     NodeId node = untried(pending, busy);
     if (node == null) {
-      node = refuser(pending);
-      Verdict there = pending.asked.get(node) == Attempt.FULL ? Verdict.LATE : Verdict.LOST;
-      return node != null && pending.retry.take(there) ? node : null;
+      return pending.takeRefuser();
     }
     // The budget spares peers that are alive.
     boolean free =
@@ -288,13 +221,13 @@ final class Scatter {
   }
 
   /** A busy node is taken only if nobody else is at work on the share. */
-  private @Nullable NodeId untried(Pending pending, Set<NodeId> busy) {
+  private @Nullable NodeId untried(Attempts pending, Set<NodeId> busy) {
     List<NodeId> cold = pending.asked.isEmpty() ? List.of() : tooCold(pending);
     Predicate<NodeId> passedOver =
         node ->
             pending.asked.containsKey(node)
                 || cold.contains(node)
-                || (busy.contains(node) && mayStillWin(pending));
+                || (busy.contains(node) && pending.mayStillWin());
     return chooser.choose(
         pending.share,
         passedOver,
@@ -309,62 +242,17 @@ final class Scatter {
    * busy. That costs tens of times as much, and so would feed the overload. One that is long
    * overdue though it has reported no queue may hang, and does not count as busy.
    */
-  private List<NodeId> tooCold(Pending pending) {
+  private List<NodeId> tooCold(Attempts pending) {
     if (!(context.map().tile(pending.share.tile()) instanceof Tile tile)) {
       return List.of();
     }
     List<NodeId> warm = chooser.warmth.among(tile.replicas(), pending.share);
     boolean overdue = pending.retry.untilOwedNanos() <= 0;
-    return pending.has(
-            state -> state == Attempt.WORKING || state == Attempt.FULL,
-            node ->
-                warm.contains(node)
-                    && isInReach(node)
-                    && !(overdue && chooser.waitNanos(node, large) == 0))
+    return pending.inReach(state -> state == WORKING || state == FULL).stream()
+            .anyMatch(
+                node -> warm.contains(node) && !(overdue && chooser.waitNanos(node, large) == 0))
         ? tile.replicas().stream().filter(node -> !warm.contains(node)).toList()
         : List.of();
-  }
-
-  /**
-   * While a share waits only for replicas that are out of reach, those that refused it take turns
-   * at growing gaps: a tile opens and a queue drains within moments.
-   */
-  private @Nullable NodeId refuser(Pending pending) {
-    return isTurnedAway(pending)
-            || pending.has(Attempt::isOpen, this::isInReach)
-            || pending.retry.waitedNanos() < secondAsks(pending) * Peers.PROBE_AFTER_NANOS
-        ? null
-        : inTurn(pending, state -> !state.isOpen());
-  }
-
-  private static int secondAsks(Pending pending) {
-    return pending.retry.attempts() - pending.asked.size();
-  }
-
-  /** Whether no replica has the share, or only one that is down while the others stay full. */
-  private boolean isTurnedAway(Pending pending) {
-    boolean staysFull =
-        pending.asked.containsValue(Attempt.FULL)
-            && (secondAsks(pending) > 0 || !pending.retry.allows(Verdict.LATE));
-    return !pending.has(Attempt::isOpen, node -> !staysFull || context.map().isUp(node));
-  }
-
-  /** A replica that is at work on the share ignores this. */
-  private void remind(Pending pending) {
-    Retry retry = pending.retry;
-    if (retry.allows(Verdict.LATE)
-        && retry.takeReminder(pending.lateNanos)
-        && inTurn(pending, pending.isOutdated() ? Attempt.WORKING::equals : Attempt::isOpen)
-            instanceof NodeId node
-        && retry.take(Verdict.LATE)) {
-      hedged = true;
-      post(pending, node);
-    }
-  }
-
-  private @Nullable NodeId inTurn(Pending pending, Predicate<Attempt> state) {
-    List<NodeId> ordered = peers.inTurn(pending.nodes(state), pending.retry.sends());
-    return ordered.isEmpty() ? null : ordered.getFirst();
   }
 
   /**
@@ -378,7 +266,7 @@ final class Scatter {
     var busy = new HashSet<NodeId>();
     shares.stream()
         .filter(one -> !one.done)
-        .forEach(one -> busy.addAll(one.nodes(Attempt.WORKING::equals)));
+        .forEach(one -> busy.addAll(one.nodes(WORKING::equals)));
     return busy;
   }
 
@@ -394,14 +282,6 @@ final class Scatter {
           .filter(node -> !keeping.contains(node))
           .forEach(node -> context.send(node, new EndRead(id)));
     }
-  }
-
-  private boolean mayStillWin(Pending pending) {
-    return pending.has(Attempt.WORKING::equals, this::isInReach);
-  }
-
-  private boolean isInReach(NodeId node) {
-    return !peers.isOutOfReach(node);
   }
 
   /** Whether the map has since taken the share's tile, or some of its box, away. */
@@ -424,10 +304,10 @@ final class Scatter {
     return !isScan() && !large;
   }
 
-  private void ask(Pending pending, NodeId node) {
+  private void ask(Attempts pending, NodeId node) {
     Retry retry = pending.retry;
     retry.onSent(node);
-    pending.asked.put(node, Attempt.WORKING);
+    pending.asked.put(node, WORKING);
     // A large read is slow anywhere, and asking soon would only double the work.
     pending.lateNanos =
         retry.backedOff(peers.lateAfterNanos(node) + 2 * chooser.waitNanos(node, large))
@@ -440,7 +320,7 @@ final class Scatter {
     post(pending, node);
   }
 
-  private void post(Pending pending, NodeId node) {
+  private void post(Attempts pending, NodeId node) {
     outbox.computeIfAbsent(node, _ -> new ArrayList<>()).add(pending.share);
   }
 
