@@ -63,14 +63,15 @@ final class SlabUpkeep {
     boolean unwanted =
         rows.rows() < (long) LEAST_BINS * node.settings.binRows() || old.isForCompacting(source);
     if (!kept.contains(rows.bounds()) && !kept.equals(counted.get(slab.slab()))) {
-      if (!unwanted
-          && rows.bounds().overlaps(kept)
-          && isMuchOutside(
-              slab, Box.ALL.during(slab.trimmedFromMillis(kept.fromMillis()), Box.FOREVER))) {
-        return join(slab, kept.fromMillis(), job);
-      }
-      if (isMuchOutside(slab, kept)) {
+      long inside = slab.rowsIn(kept);
+      long outside = rows.rows() - inside;
+      if (!DiskWork.isWorthTrimming(inside, rows.rows())) {
+        counted.put(slab.slab(), kept);
+      } else if (unwanted || !rows.bounds().overlaps(kept) || 2 * expired(slab, kept) < outside) {
         unwanted = true;
+      } else if (DiskWork.isWorthTrimming(rows.rowsEver() - outside, rows.rowsEver())) {
+        // By its first size, so that it is trimmed three times, and not ever more often.
+        return join(slab, kept.fromMillis(), job);
       } else {
         counted.put(slab.slab(), kept);
       }
@@ -79,10 +80,9 @@ final class SlabUpkeep {
         || (stored.files().size() > 1 && join(slab, 0, job));
   }
 
-  /** By the slab's first size, so that it is trimmed three times, and not ever more often. */
-  private static boolean isMuchOutside(TileSlab.At slab, Box box) {
-    long outside = slab.rows().rows() - slab.rowsIn(box);
-    return DiskWork.isWorthTrimming(slab.rows().rowsEver() - outside, slab.rows().rowsEver());
+  /** The rows that a trim would leave out. */
+  private static long expired(TileSlab.At slab, Box kept) {
+    return slab.rowsIn(Box.ALL.during(0, slab.trimmedFromMillis(kept.fromMillis())));
   }
 
   /** The old files and the new take room together, so a node joins one slab at a time. */
