@@ -4,15 +4,13 @@ import io.gridfold.env.Checksums;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Mappable;
 import io.gridfold.env.Turn;
+import io.gridfold.hot.HeadFrames;
 import io.gridfold.hot.HotVersion;
-import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
-import io.gridfold.reading.StoredRows;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows that were in a head at one checkpoint. It is read only to open or to copy the tile, and
  * the next checkpoint replaces it. It is a row of frames: a length, a CRC32C and a body. A body is
- * the length of some {@link RowsCodec encoded rows}, and those.
+ * one of {@link HeadFrames}. In format 1 it is the length of some {@link RowsCodec encoded rows},
+ * and those.
  */
 final class HeadFile implements TileFile, Mappable {
   /** The words of its outline. */
@@ -43,19 +42,15 @@ final class HeadFile implements TileFile, Mappable {
 
   /** Writes a version's head, and returns the file's outline. */
   static long[] write(HotVersion hot, Consumer<ByteBuffer> out) {
-    for (Iterator<StoredRows> batches = hot.scanHead(Box.ALL); batches.hasNext(); ) {
-      Turn.giveWay();
-      Rows rows = batches.next().rows();
-      byte[] encoded = RowsCodec.encode(rows);
-
-      int length = Integer.BYTES + encoded.length;
-      ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + length);
-      frame.putInt(length).putInt(0).putInt(encoded.length).put(encoded);
-      out.accept(
-          frame
-              .putInt(Integer.BYTES, Checksums.crc32c(frame.array(), HEADER_BYTES, length))
-              .rewind());
-    }
+    new HeadFrames()
+        .write(
+            hot,
+            (body, length) -> {
+              Turn.giveWay();
+              int check = Checksums.crc32c(body, 0, length);
+              out.accept(ByteBuffer.allocate(HEADER_BYTES).putInt(length).putInt(check).flip());
+              out.accept(ByteBuffer.wrap(body, 0, length));
+            });
     return new long[] {hot.headRows(), hot.headTimes().untilMillis()};
   }
 
@@ -64,6 +59,7 @@ final class HeadFile implements TileFile, Mappable {
     long size = disk.size(path);
     long at = 0;
     boolean sound = true;
+    var frames = new HeadFrames();
     while (at + HEADER_BYTES <= size) {
       ByteBuffer header = ByteBuffer.wrap(disk.read(path, at, HEADER_BYTES));
       int length = header.getInt();
@@ -73,10 +69,12 @@ final class HeadFile implements TileFile, Mappable {
       }
       byte[] body = disk.read(path, at, length);
       at += length;
-      if (header.getInt() == Checksums.crc32c(body)) {
-        sink.accept(RowsCodec.decode(Arrays.copyOfRange(body, Integer.BYTES, length)));
-      } else {
+      if (header.getInt() != Checksums.crc32c(body)) {
         sound = false;
+      } else if (HeadFrames.isOne(body)) {
+        frames.read(body, sink);
+      } else {
+        sink.accept(RowsCodec.decode(Arrays.copyOfRange(body, Integer.BYTES, length)));
       }
     }
     return sound && at == size;
