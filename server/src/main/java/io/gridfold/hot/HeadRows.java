@@ -105,16 +105,18 @@ record HeadRows(Head.View head, SensorIds ids) {
       // Each has a bit for six bits of a field. A shift counts modulo 64.
       long fine = 0;
       long coarse = 0;
-      long places = 0;
+      long instants = 0;
+      long spans = 0;
       for (; i < count && byPart[i] >> 32 == part; i++) {
-        fine |= 1L << rows.timeMillis()[(int) byPart[i]];
-        coarse |= 1L << (rows.timeMillis()[(int) byPart[i]] >> 6);
-        places |= 1L << rows.lonE7()[(int) byPart[i]];
+        fine |= 1L << rows.lonE7()[(int) byPart[i]];
+        coarse |= 1L << (rows.lonE7()[(int) byPart[i]] >> 6);
+        instants |= 1L << rows.timeMillis()[(int) byPart[i]];
+        spans |= 1L << (rows.timeMillis()[(int) byPart[i]] >> 6);
       }
+      int[] lons = own.lons;
       for (int row = head.start(part), end = head.end(part); row < end; row++) {
-        long time = own.times[row];
-        if (((fine >>> time) & (coarse >>> (time >> 6)) & 1) != 0
-            && ((places >>> own.lons[row]) & 1) != 0) {
+        if (((fine >>> lons[row]) & (coarse >>> (lons[row] >> 6)) & 1) != 0
+            && ((instants >>> own.times[row]) & (spans >>> (own.times[row] >> 6)) & 1) != 0) {
           alike.add(row);
         }
       }

@@ -4,6 +4,7 @@ import static io.gridfold.hot.Slab.CELL_LEAVES;
 
 import io.gridfold.env.Turn;
 import io.gridfold.env.Work;
+import io.gridfold.kernel.Packed;
 import io.gridfold.reading.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,11 +35,13 @@ final class Repeats {
 
   private final Lines lines = new Lines();
 
-  private final long[] stored = new long[MOST_COMPARED];
+  /** The group that is being sifted: each arrival, its bin, and its leaf's longitudes there. */
+  private final int[] groupRows = new int[AT_ONCE];
 
-  /** The group that is being sifted: each arrival's leaf, and that leaf's ranks in its bin. */
-  private final int[] leaves = new int[AT_ONCE];
-
+  private final int[] groupBins = new int[AT_ONCE];
+  private final Columns places = new Columns();
+  private final long[] columns = new long[AT_ONCE];
+  private final int[] origins = new int[AT_ONCE];
   private final int[] fromRanks = new int[AT_ONCE];
   private final int[] untilRanks = new int[AT_ONCE];
   private final EndRows instants = new EndRows(lines);
@@ -46,32 +49,43 @@ final class Repeats {
   private final int[] code = new int[1];
   private final byte[] id = new byte[Rows.MAX_SENSOR_BYTES];
 
-  private Repeats() {}
+  private Repeats() {
+    places.makeRoom(AT_ONCE);
+  }
 
   static void seek(SlabVersion version, Rows rows, int[] chosen, int count, IntConsumer held) {
     long[] times = rows.timeMillis();
-    long[] byBin =
-        Arrays.stream(chosen, 0, count)
-            .filter(row -> times[row] >= version.fromMillis() && times[row] < version.untilMillis())
-            .mapToLong(row -> (long) version.binAt(times[row]) << Integer.SIZE | row)
-            .sorted()
-            .toArray();
-    if (byBin.length == 0) {
+    int[] within = new int[count];
+    int[] bins = new int[count];
+    int size = 0;
+    for (int i = 0; i < count; i++) {
+      long time = times[chosen[i]];
+      if (time >= version.fromMillis() && time < version.untilMillis()) {
+        within[size] = chosen[i];
+        bins[size++] = version.binAt(time);
+      }
+    }
+    if (size == 0) {
       return;
     }
-    Work.ROW_SOUGHT.count(byBin.length);
+    Work.ROW_SOUGHT.count(size);
+    var byBin = new RowSort();
+    byBin.byKey(bins, 0, size, 0, Packed.bitsOf(version.endBin));
     try (var access = new SlabAccess(version)) {
-      var repeats = OWN.get().new Search(version, access, rows, held);
-      for (int from = 0; from < byBin.length; ) {
-        from = repeats.sift(byBin, from);
+      Repeats own = OWN.get();
+      var search = own.new Search(version, access, rows, held);
+      for (int next = 0; next < size; ) {
+        Slab.View view = access.view(bins[byBin.order[next]]);
+        int some = 0;
+        for (; some < AT_ONCE && next < size && bins[byBin.order[next]] < view.bins(); next++) {
+          own.groupRows[some] = within[byBin.order[next]];
+          own.groupBins[some++] = bins[byBin.order[next]];
+        }
+        search.sift(view.slab(), some);
         Turn.giveWay();
       }
-      repeats.decide();
+      search.decide();
     }
-  }
-
-  private static int bin(long arrival) {
-    return (int) (arrival >> Integer.SIZE);
   }
 
   /** The search for one batch. */
@@ -89,62 +103,63 @@ final class Repeats {
       this.held = held;
     }
 
-    /** Takes a group whose bins lie in one place, and returns its end. Its misses overlap. */
-    private int sift(long[] byBin, int first) {
-      Slab.View view = access.view(bin(byBin[first]));
-      Slab slab = view.slab();
+    /** Takes a group whose bins lie in one place. Each step's cache misses overlap. */
+    private void sift(Slab slab, int count) {
+      for (int i = 0; i < count; i++) {
+        places.lons[i] = rows.lonE7()[groupRows[i]];
+        places.lats[i] = rows.latE7()[groupRows[i]];
+      }
+      places.size = count;
+      slab.splits.route(places, slab.splits.depth);
+      int[] leaves = places.nodes;
       lines.read(slab.space);
-      int count = 0;
-      for (;
-          count < Math.min(AT_ONCE, byBin.length - first)
-              && bin(byBin[first + count]) < view.bins();
-          count++) {
-        int row = (int) byBin[first + count];
-        leaves[count] = slab.splits.leafOf(rows.lonE7()[row], rows.latE7()[row]);
-        lines.want(slab.bins.leafEntry(bin(byBin[first + count]), leaves[count]));
-        lines.want(slab.bins.leafEntry(bin(byBin[first + count]) + 1, leaves[count]));
+      for (int i = 0; i < count; i++) {
+        leaves[i] -= slab.splits.leaves();
+        lines.want(slab.bins.leafEntry(groupBins[i], leaves[i]));
+        lines.want(slab.bins.leafEntry(groupBins[i] + 1, leaves[i]));
       }
       lines.fetch();
       for (int i = 0; i < count; i++) {
-        fromRanks[i] = slab.bins.rank(bin(byBin[first + i]), leaves[i]);
-        untilRanks[i] = slab.bins.rank(bin(byBin[first + i]) + 1, leaves[i]);
-        long[] columns = slab.stripes.directory(leaves[i] / CELL_LEAVES);
+        long[] directory = slab.stripes.directory(leaves[i] / CELL_LEAVES);
+        columns[i] = Stripes.column(directory, leaves[i] % CELL_LEAVES, Stripes.LONS);
+        origins[i] = Stripes.origin(directory, leaves[i] % CELL_LEAVES, Stripes.LONS);
+      }
+      for (int i = 0; i < count; i++) {
+        fromRanks[i] = slab.bins.rank(groupBins[i], leaves[i]);
+        untilRanks[i] = slab.bins.rank(groupBins[i] + 1, leaves[i]);
         if (fromRanks[i] < untilRanks[i] && untilRanks[i] - fromRanks[i] <= MOST_COMPARED) {
           lines.want(
-              Stripes.column(columns, leaves[i] % CELL_LEAVES, Stripes.LONS),
-              fromRanks[i],
-              untilRanks[i]);
+              Packed.address(columns[i], fromRanks[i]),
+              Packed.address(columns[i], untilRanks[i]) + Long.BYTES);
         }
       }
       lines.fetch();
       for (int i = 0; i < count; i++) {
-        int row = (int) byBin[first + i];
-        if (mayHave(slab, leaves[i], fromRanks[i], untilRanks[i], rows.lonE7()[row])) {
-          long place = Splits.place(rows.lonE7()[row], rows.latE7()[row]);
+        if (fromRanks[i] < untilRanks[i] && mayHave(slab.space, i)) {
+          int row = groupRows[i];
+          long place = Splits.place(places.lons[i], places.lats[i]);
           suspects.add(
               new Suspect(leaves[i], rows.timeMillis()[row], place, rows.valueE6()[row], row));
         }
       }
-      return first + count;
     }
 
-    private boolean mayHave(Slab slab, int leaf, int from, int until, int lon) {
-      if (until - from > MOST_COMPARED) {
+    private boolean mayHave(Space space, int i) {
+      if (untilRanks[i] - fromRanks[i] > MOST_COMPARED) {
         return true;
       }
-      long[] lons = read(slab, leaf, Stripes.LONS, from, until);
-      for (int i = 0; i < until - from; i++) {
-        if (lons[i] == lon) {
-          return true;
-        }
-      }
-      return false;
+      int first = fromRanks[i] & -Packed.ALIGNED_ROWS;
+      return Packed.contains(
+          space.rows(columns[i], first, untilRanks[i]),
+          fromRanks[i] - first,
+          untilRanks[i] - first,
+          (long) places.lons[i] - origins[i]);
     }
 
-    private long[] read(Slab slab, int leaf, int stripe, int from, int until) {
-      long[] columns = slab.stripes.directory(leaf / CELL_LEAVES);
-      Stripes.read(slab.space, columns, leaf % CELL_LEAVES, stripe, from, until, stored, 0);
-      return stored;
+    private long read(Slab slab, int leaf, int stripe, int rank) {
+      long[] directory = slab.stripes.directory(leaf / CELL_LEAVES);
+      return Stripes.origin(directory, leaf % CELL_LEAVES, stripe)
+          + slab.space.get(Stripes.column(directory, leaf % CELL_LEAVES, stripe), rank);
     }
 
     private void decide() {
@@ -199,9 +214,9 @@ final class Repeats {
 
     /** A suspect with the place and the value of a stored row. */
     private @Nullable Suspect alike(Slab slab, int leaf, int rank, List<Suspect> some) {
-      long lon = read(slab, leaf, Stripes.LONS, rank, rank + 1)[0];
-      long place = Splits.place(lon, read(slab, leaf, Stripes.LATS, rank, rank + 1)[0]);
-      long value = slab.code.decode(read(slab, leaf, Stripes.NUMBERS, rank, rank + 1)[0]);
+      long lon = read(slab, leaf, Stripes.LONS, rank);
+      long place = Splits.place(lon, read(slab, leaf, Stripes.LATS, rank));
+      long value = slab.code.decode(read(slab, leaf, Stripes.NUMBERS, rank));
       Suspect next = some.get(Math.min(some.size() - 1, firstFrom(some, place, value, 0)));
       return next.place == place && next.value == value ? next : null;
     }

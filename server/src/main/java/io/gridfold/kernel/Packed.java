@@ -21,6 +21,17 @@ public final class Packed {
   private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ORDER);
   private static final int ADDRESS_BITS = 56;
 
+  /** For each width, the lowest bit of as many numbers as a load at any bit gives whole. */
+  private static final long[] LOW_BITS = new long[Integer.SIZE + 1];
+
+  static {
+    for (int width = 1; width < LOW_BITS.length; width++) {
+      for (int bit = 0; bit + width <= Long.SIZE - 7; bit += width) {
+        LOW_BITS[width] |= 1L << bit;
+      }
+    }
+  }
+
   private Packed() {}
 
   /**
@@ -76,6 +87,26 @@ public final class Packed {
   public static long get(long column, long row) {
     int width = widthOf(column);
     return (word(address(column, row)) >>> ((row * width) & 7)) & mask(width);
+  }
+
+  /** Whether a range of a column of up to 32 bits has a number. It compares a word's at once. */
+  public static boolean contains(long column, int from, int until, long number) {
+    int width = widthOf(column);
+    if (width == 0 || number >>> width != 0) {
+      return number == 0 && from < until;
+    }
+    long lows = LOW_BITS[width];
+    long sought = number * lows;
+    int step = width * Long.bitCount(lows);
+    long first = address(column, 0);
+    long end = (long) until * width;
+    long borrows = 0;
+    for (long bit = (long) from * width; bit < end; bit += step) {
+      long differences = (word(first + (bit >> 3)) >>> (bit & 7)) ^ sought;
+      differences |= -1L << Math.min(step, end - bit);
+      borrows |= (differences - lows) & ~differences;
+    }
+    return (borrows & lows << (width - 1)) != 0;
   }
 
   static long word(long address) {
