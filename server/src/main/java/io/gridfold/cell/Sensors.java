@@ -5,6 +5,7 @@ import io.gridfold.reading.Rows;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -12,10 +13,13 @@ import org.agrona.collections.IntHashSet;
  * them, and one sensor may have several codes. One thread uses it.
  */
 public final class Sensors {
-  public static final int BATCH = 256;
+  public static final int BATCH = 512;
 
-  /** So many wrong guesses in a row show that a feed keeps no order. */
-  private static final int MOST_MISSES = 4;
+  /**
+   * Sensors that report at fixed intervals come in much the same order every time. So one row in so
+   * many is looked up first, and its neighbours try the neighbouring codes.
+   */
+  private static final int[] STRIDES = {32, 4};
 
   /** Looking pays if one row in so many has a sensor that came before. */
   private static final int WORTH_ONE_IN = 16;
@@ -25,9 +29,10 @@ public final class Sensors {
   private boolean looking;
   private HashIndex index = new HashIndex();
 
-  /** The rows of a batch that are yet to be looked for, and their hashes. */
+  /** The places in a batch that have no code yet; those that are being sought; their hashes. */
   private final int[] unknown = new int[BATCH];
 
+  private final int[] sought = new int[BATCH];
   private final int[] hashes = new int[BATCH];
   private final int[] guesses = new int[BATCH];
   private final int[] codes = new int[BATCH];
@@ -35,9 +40,6 @@ public final class Sensors {
   private int[] offsets = new int[16];
   private byte[] bytes = new byte[128];
   private int size;
-
-  /** Sensors that report at fixed intervals come in much the same order every time. */
-  private int expected;
 
   /** A table that looks for every sensor, with room for so many and their text. */
   public static Sensors expecting(int sensors, int textBytes) {
@@ -96,49 +98,84 @@ public final class Sensors {
 
   /** The codes of up to a {@link #BATCH} of texts, in an array that the next call uses again. */
   public int[] number(byte[] text, int[] starts, int from, int until) {
+    if (looking) {
+      return number(text, starts, IntStream.range(from, until).toArray(), until - from);
+    }
     makeRoom(until - from, starts[until] - starts[from]);
-    if (!looking) {
-      for (int i = 0; i < until - from; i++) {
-        codes[i] = size + i;
-      }
-      append(text, starts, from, until);
-      return codes;
+    for (int i = 0; i < until - from; i++) {
+      codes[i] = size + i;
     }
+    append(text, starts, from, until);
+    return codes;
+  }
 
-    int count = takeExpected(text, starts, from, until);
+  /** The same for the first so many of some texts, which are listed. It always looks for them. */
+  public int[] number(byte[] text, int[] starts, int[] listed, int count) {
     for (int i = 0; i < count; i++) {
-      hashes[i] = hash(text, starts, unknown[i]);
+      codes[i] = -1;
+      unknown[i] = i;
     }
-    warm(count);
-    for (int i = 0; i < count; i++) {
-      int slot = slot(text, starts, unknown[i], hashes[i]);
+    int left = count;
+    for (int stride : STRIDES) {
+      int anchors = seek(text, starts, listed, left, stride);
+      for (int i = 0; i < anchors; i++) {
+        int at = sought[i];
+        if (codes[at] < 0) {
+          codes[at] = index.number(slot(text, starts, listed[at], hashes[i]));
+          follow(text, starts, listed, at, -1, -1);
+          follow(text, starts, listed, at, 1, count);
+        }
+      }
+      left = keepUnknown(left);
+    }
+    var _ = seek(text, starts, listed, left, 1);
+    for (int i = 0; i < left; i++) {
+      int row = listed[sought[i]];
+      makeRoom(1, starts[row + 1] - starts[row]);
+      int slot = slot(text, starts, row, hashes[i]);
       if (index.number(slot) < 0) {
         index.put(slot, hashes[i], size);
-        append(text, starts, unknown[i], unknown[i] + 1);
+        append(text, starts, row, row + 1);
       }
-      codes[unknown[i] - from] = index.number(slot);
+      codes[sought[i]] = index.number(slot);
     }
     return codes;
   }
 
-  /** Numbers the texts that come in the order of their codes. It lists and counts the others. */
-  private int takeExpected(byte[] text, int[] starts, int from, int until) {
+  /** Prepares to look up one of the unknown in so many, and returns how many those are. */
+  private int seek(byte[] text, int[] starts, int[] listed, int left, int stride) {
     int count = 0;
-    for (int i = from, misses = 0; i < until; i++) {
-      if (misses < MOST_MISSES
-          && expected < size
-          && isText(expected, text, starts[i], starts[i + 1] - starts[i])) {
-        codes[i - from] = expected++;
-        misses = 0;
-        continue;
-      }
-      unknown[count++] = i;
-      // One miss may be a newcomer. After two, the order is taken up where this text stands.
-      if (++misses == 2) {
-        expected = index.number(slot(text, starts, i, hash(text, starts, i))) + 1;
-      }
+    for (int i = stride / 2; i < left; i += stride) {
+      sought[count] = unknown[i];
+      hashes[count++] = hash(text, starts, listed[unknown[i]]);
     }
+    warm(count);
     return count;
+  }
+
+  /**
+   * Steps through a batch and the table together, for as long as only single sensors are absent.
+   */
+  private void follow(byte[] text, int[] starts, int[] listed, int known, int step, int end) {
+    int code = codes[known];
+    for (int at = known + step; at != end && code >= 0 && codes[at] < 0; at += step) {
+      int from = starts[listed[at]];
+      int length = starts[listed[at] + 1] - from;
+      code += step;
+      if (!isText(code, text, from, length)) {
+        code = isText(code + step, text, from, length) ? code + step : -1;
+      }
+      codes[at] = code;
+    }
+  }
+
+  private int keepUnknown(int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      unknown[kept] = unknown[i];
+      kept += codes[unknown[i]] >>> 31;
+    }
+    return kept;
   }
 
   private static int hash(byte[] text, int[] starts, int i) {
@@ -179,6 +216,9 @@ public final class Sensors {
 
   /** Three words that may overlap cover a usual sensor, in less time than a call takes. */
   private boolean isText(int code, byte[] text, int from, int length) {
+    if (code < 0 || code >= size) {
+      return false;
+    }
     int own = offsets[code];
     int last = length - Long.BYTES;
     if (last < 0 || last > 2 * Long.BYTES || offsets[code + 1] - own != length) {
@@ -227,7 +267,6 @@ public final class Sensors {
     likely = looking ? likely : offered;
 
     size = 0;
-    expected = 0;
     index = new HashIndex();
     makeRoom(Math.toIntExact(likely), Math.toIntExact(text * likely / Math.max(1, offered)));
   }

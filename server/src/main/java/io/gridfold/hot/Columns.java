@@ -50,20 +50,25 @@ final class Columns {
     }
   }
 
-  /** Appends a range of other rows, whose sensors have the first of these codes. */
-  void append(Rows rows, int from, int until, int[] codes) {
-    int count = until - from;
+  /** Appends so many listed rows, whose sensors have these codes. */
+  void append(Rows rows, int[] listed, int count, int[] codes) {
     makeRoom(size + count);
-    System.arraycopy(rows.lonE7(), from, lons, size, count);
-    System.arraycopy(rows.latE7(), from, lats, size, count);
-    System.arraycopy(rows.timeMillis(), from, times, size, count);
-    System.arraycopy(rows.valueE6(), from, values, size, count);
+    expectTags(rows.tags().length > 0);
     System.arraycopy(codes, 0, sensors, size, count);
-    if (rows.tags().length > 0) {
-      expectTags(true);
-      System.arraycopy(rows.tags(), from, tags, size, count);
+    for (int from = 0, until = 1; from < count; from = until++) {
+      while (until < count && listed[until] == listed[until - 1] + 1) {
+        until++;
+      }
+      int first = listed[from];
+      System.arraycopy(rows.lonE7(), first, lons, size, until - from);
+      System.arraycopy(rows.latE7(), first, lats, size, until - from);
+      System.arraycopy(rows.timeMillis(), first, times, size, until - from);
+      System.arraycopy(rows.valueE6(), first, values, size, until - from);
+      if (rows.tags().length > 0) {
+        System.arraycopy(rows.tags(), first, tags, size, until - from);
+      }
+      size += until - from;
     }
-    size += count;
   }
 
   /** Appends those of some other rows that lie in a range of time. */

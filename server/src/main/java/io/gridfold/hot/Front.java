@@ -100,20 +100,25 @@ final class Front {
     recent.noteTimes(times, from, until, closedUntilMillis);
     long reachMillis = Math.min(untilMillis, recent.reachMillis());
     Columns onTime = scratch.second.clear();
-    for (int first = from, end = from; first < until; first = end) {
-      int most = Math.min(until, first + Sensors.BATCH);
-      while (end < most && times[end] >= closedUntilMillis && times[end] < reachMillis) {
-        end++;
+    int[] taken = new int[Math.min(until - from, Sensors.BATCH)];
+    for (int row = from; row < until; ) {
+      int count = 0;
+      while (row < until && count < taken.length) {
+        int first = row;
+        while (row < until && (times[row] < closedUntilMillis || times[row] >= reachMillis)) {
+          row++;
+        }
+        if (row > first) {
+          left.add(offered, first, row);
+        } else {
+          taken[count++] = row++;
+        }
       }
-      if (end > first) {
-        onTime.append(
-            rows, first, end, sensors.number(rows.sensorBytes(), rows.sensorOffsets(), first, end));
-        continue;
-      }
-      while (end < until && (times[end] < closedUntilMillis || times[end] >= reachMillis)) {
-        end++;
-      }
-      left.add(offered, first, end);
+      onTime.append(
+          rows,
+          taken,
+          count,
+          sensors.number(rows.sensorBytes(), rows.sensorOffsets(), taken, count));
     }
     lastCut = Math.max(lastCut, offered.cuts().last());
     count(until - from, onTime.size);
