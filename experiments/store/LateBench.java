@@ -11,6 +11,7 @@ import io.gridfold.bench.workload.Text;
 import io.gridfold.env.Work;
 import io.gridfold.reading.*;
 import io.gridfold.runtime.FileDisk;
+import io.gridfold.store.StoreBench.Tile;
 import java.nio.file.Path;
 import java.util.*;
 import java.util.concurrent.atomic.LongAdder;
@@ -28,10 +29,13 @@ public final class LateBench {
   static final long LINE = STORM > 0 ? 30_000 : 300_000;
   static final int TICKS = 240;
   static final long MOST_UNSEALED_BYTES = Long.getLong("unsealedBytes", 64 << 20);
-  static final Random RANDOM = new Random(SEED);
-  static final Text TEXT = new Text();
 
-  record Tile(Box box, TileStore store) {}
+  /** Whether the tiles also get the live feed, from 20 minutes before the storm on. */
+  static final boolean SLABS = Boolean.getBoolean("slabs");
+
+  static final Random RANDOM = new Random(SEED);
+  static final long START = ORIGIN + (SLABS ? TICKS * PERIOD : 0);
+  static final Text TEXT = new Text();
 
   static final long[] WORK = new long[Work.values().length];
   static long searching;
@@ -43,11 +47,11 @@ public final class LateBench {
   }
 
   static void feed(String[] args) {
-    StoreSettings base = StoreSettings.standard(384 << 20, 0);
+    StoreSettings base = StoreSettings.standard(Long.getLong("cacheBytes", 384 << 20), SLABS ? 8L << 30 : 0);
     var settings =
         new StoreSettings(
             Integer.getInteger("leafRows", base.leafRows()), base.tailRows(), base.binRows(),
-            Integer.getInteger("slabRows", base.slabRows()), base.segmentRows(), base.recentMillis(), base.cacheBytes(), 0);
+            Integer.getInteger("slabRows", base.slabRows()), base.segmentRows(), base.recentMillis(), base.cacheBytes(), base.hotBytes());
     var disk = new FileDisk(Path.of(args[0]));
     var counters = new Counters();
     var building = new LongAdder();
@@ -56,9 +60,24 @@ public final class LateBench {
     divide(Box.ALL, IntStream.range(0, 20_000).mapToObj(i -> FLEET.reading(WORLD, i)).toList(), TILES, boxes);
     List<Tile> tiles =
         IntStream.range(0, TILES).filter(i -> i % SAMPLE == 0)
-            .mapToObj(i -> new Tile(boxes.get(i), stores.create("" + i, System.out::println))).toList();
-    var mix = new QueryMix(WORLD, WORKLOAD.queries(), ORIGIN, 1, STORM > 0);
-    var away = new Fleet(Car.FIRST_IN_STORM, (int) Math.max(1, 400_000 * STORM), PERIOD, ORIGIN - TICKS * PERIOD);
+            .mapToObj(i -> new Tile(i, boxes.get(i), stores)).toList();
+    for (long at = 0; SLABS && at < START - ORIGIN; ) {
+      at += 200;
+      for (Tile tile : tiles) {
+        tile.store.add(0, List.of(tile.rowsUntil(ORIGIN + at)));
+        if (at % 15_000 == 0) {
+          tile.store.checkpoint();
+        }
+        for (Runnable task; (task = TASKS.get().poll()) != null; ) {
+          task.run();
+        }
+      }
+      stores.tick();
+    }
+    building.reset();
+    long rowsBefore = tiles.stream().mapToLong(tile -> tile.store.size().rows()).sum();
+    var mix = new QueryMix(WORLD, WORKLOAD.queries(), START, 1, STORM > 0);
+    var away = new Fleet(Car.FIRST_IN_STORM, (int) Math.max(1, 400_000 * STORM), PERIOD, START - TICKS * PERIOD);
     long queriesAStep = Math.round((STORM > 0 ? STORM : 4) * 2_000 / 3 * STEP / 1000);
     long adding = 0;
     long digest = 0;
@@ -68,7 +87,7 @@ public final class LateBench {
     long scanned = 0;
     for (long at = STEP, car = 0; at <= END; at += STEP) {
       var readings = new ArrayList<Reading>();
-      for (int i = 0; i < (STORM > 0 ? STORM : 4) * 4 * STEP; i++) {
+      for (int i = 0; !SLABS && i < (STORM > 0 ? STORM : 4) * 4 * STEP; i++) {
         long slot = (at + 60_000 - RANDOM.nextInt(60_000)) * CARS / PERIOD + RANDOM.nextInt(400);
         Reading one = FLEET.reading(WORLD, slot);
         readings.add(new Reading(one.sensor(), one.timeMillis() - 60_000, one.latE7(), one.lonE7(), one.valueE6()));
@@ -80,9 +99,10 @@ public final class LateBench {
         }
       }
       for (Tile tile : tiles) {
-        Rows rows = within(tile.box, readings);
+        Rows late = within(tile.box, readings);
+        List<Rows> rows = SLABS ? List.of(Rows.join(List.of(late, tile.rowsUntil(START + at)))) : List.of(late);
         long start = THREAD.getCurrentThreadCpuTime();
-        tile.store.add(at, List.of(rows));
+        tile.store.add(at, rows);
         adding += THREAD.getCurrentThreadCpuTime() - start;
         if (at % 20_000 == 0 || tile.store.size().memoryBytes() > MOST_UNSEALED_BYTES) {
           tile.store.checkpoint();
@@ -97,8 +117,8 @@ public final class LateBench {
         stores.tick();
       }
       for (int i = 0; i < queriesAStep; i++, queries++) {
-        Query query = mix.next(ORIGIN + at, RANDOM);
-        Buckets buckets = buckets(query, ORIGIN + at);
+        Query query = mix.next(START + at, RANDOM);
+        Buckets buckets = buckets(query, START + at);
         for (Tile tile : tiles) {
           if (tile.box.overlaps(buckets.bounds())) {
             long start = System.nanoTime();
@@ -125,11 +145,11 @@ public final class LateBench {
         queries = scanned = 0;
       }
     }
-    double rows = tiles.stream().mapToLong(tile -> tile.store.size().rows()).sum();
+    double rows = tiles.stream().mapToLong(tile -> tile.store.size().rows()).sum() - rowsBefore;
     System.out.printf(
         "%.1f M rows: add %.0f ns, build %.0f ns, built %.2f times, %.2f bytes a row, digest %x%n",
         rows / 1e6, adding / rows, building.sum() / rows, counters.get("gridfold_store_built_rows_total") / rows,
-        tiles.stream().mapToLong(tile -> tile.store.size().sealedBytes()).sum() / rows, digest);
+        tiles.stream().mapToLong(tile -> tile.store.size().sealedBytes()).sum() / (rows + rowsBefore), digest);
   }
 
   static void addCar(Fleet fleet, int index, List<Reading> readings) {

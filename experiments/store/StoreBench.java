@@ -64,6 +64,9 @@ public final class StoreBench {
 
   static final int TWICE = Integer.getInteger("twice", 0);
 
+  /** After so many seconds all tiles end, and successors take over. */
+  static final long RETILE = Integer.getInteger("retile", -1) * 1000L;
+
   /** "write" stops after the history and keeps its files; "read" starts from such files. */
   static final String FILES = System.getProperty("files", "");
 
@@ -78,6 +81,8 @@ public final class StoreBench {
   static final LongAdder[] ADD_NANOS = {new LongAdder(), new LongAdder()};
   static final LongAdder FOLD_NANOS = new LongAdder();
   static final LongAdder SEAL_NANOS = new LongAdder();
+  static final long SPELL_MILLIS = 2 * FOLD_MILLIS;
+  static final AtomicLongArray SPELL_NANOS = new AtomicLongArray((int) ((HISTORY + LIVE) / SPELL_MILLIS) + 2);
   static final LongAdder SCANNED = new LongAdder();
   static final LongAdder DIGEST = new LongAdder();
   static final List<Query> SAVED = new ArrayList<>();
@@ -130,6 +135,9 @@ public final class StoreBench {
     System.out.printf("side rows %.2f%%, the indexes' heap %d MiB of %d%n",
         100.0 * counters.get("gridfold_side_rows_total") / tiles.stream().mapToLong(tile -> tile.store.size().rows()).sum(),
         stores.hotMemory.heapBytes() >> 20, settings.hotHeapBytes() >> 20);
+    long[] spells = IntStream.range((int) (UNTIMED / SPELL_MILLIS), SPELL_NANOS.length()).mapToLong(SPELL_NANOS::get).toArray();
+    System.out.println("ms of CPU in each " + SPELL_MILLIS + " ms: " + Arrays.toString(Arrays.stream(spells).map(nanos -> nanos / 1_000_000).toArray()));
+    System.out.println("slabs " + tiles.stream().map(tile -> ((Version) tile.store.current()).hot().slabs().size()).toList());
     System.gc();
     System.out.printf("heap %d MiB, the feed's cars included%n", ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
     long start = System.nanoTime();
@@ -179,6 +187,7 @@ public final class StoreBench {
         List.of(ROWS[0], ADD_NANOS[0], FOLD_NANOS, SEAL_NANOS).forEach(LongAdder::reset);
       }
       for (Tile tile : tiles) {
+        tile.retile(at);
         Rows rows = tile.arrivalsUntil(ORIGIN + at);
         long start = THREAD.getCurrentThreadCpuTime();
         tile.store.add(at, List.of(rows));
@@ -188,7 +197,7 @@ public final class StoreBench {
           while (!tile.sealing.isDone()) {
             LockSupport.parkNanos(100_000);
           }
-          tile.sealing = tile.store.checkpoint();
+          tile.sealing = tile.checkpoint();
         }
         if (at % FOLD_MILLIS < step) {
           tile.store.foldTail();
@@ -197,6 +206,7 @@ public final class StoreBench {
           task.run();
         }
         ADD_NANOS[phase].add(added - start);
+        SPELL_NANOS.addAndGet((int) (at / SPELL_MILLIS), THREAD.getCurrentThreadCpuTime() - start);
         ROWS[phase].add(rows.size());
       }
       if (phase == 0 && at > HISTORY - Math.min(WINDOW, WARM_STEPS * step) && LIVE > 0) {
@@ -287,7 +297,9 @@ public final class StoreBench {
   static final class Tile {
     final int number;
     final Box box;
-    final TileStore store;
+    final Stores stores;
+    TileStore store;
+    TileStore ended;
     final int[] indexes;
     final Car[] cars;
     final Text text = new Text();
@@ -300,6 +312,7 @@ public final class StoreBench {
     Tile(int number, Box box, Stores stores) {
       this.number = number;
       this.box = box;
+      this.stores = stores;
       store =
           FILES.equals("read")
               ? stores.open("" + number, System.out::println)
@@ -307,6 +320,20 @@ public final class StoreBench {
       var area = new io.gridfold.bench.workload.Box(box.lonFromE7(), box.latFromE7(), box.lonUntilE7(), box.latUntilE7());
       indexes = IntStream.range(0, CARS).filter(i -> FLEET.car(WORLD, i).reach().getLast().overlaps(area)).toArray();
       cars = Arrays.stream(indexes).mapToObj(i -> FLEET.car(WORLD, i)).toArray(Car[]::new);
+    }
+
+    /** The ended tile gets no late rows, and no queries. */
+    void retile(long at) {
+      if (at == RETILE - 5_000) {
+        store.retain(box.during(0, ORIGIN + RETILE));
+      } else if (at == RETILE) {
+        ended = store;
+        store = stores.create(number + "-next", System.out::println);
+      }
+    }
+
+    Future<?> checkpoint() {
+      return ended == null ? store.checkpoint() : CompletableFuture.allOf(store.checkpoint(), ended.checkpoint());
     }
 
     /** The same in the tile's shares of requests, which overtake each other by a beat. */
