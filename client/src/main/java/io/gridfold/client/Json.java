@@ -19,8 +19,8 @@ final class Json {
           .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
           .build();
 
-  /** More than a node takes, so a sensor that is cut here is never stored. */
-  private static final int MAX_SENSOR_CHARS = 65;
+  /** More than a node takes, so a sensor or a tag that is cut here is never stored. */
+  private static final int MAX_CHARS = 65;
 
   private Json() {}
 
@@ -61,16 +61,18 @@ final class Json {
     }
   }
 
+  private static String cut(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_CHARS));
+  }
+
   static byte[] readings(List<Reading> readings) {
     var out = new ByteArrayOutputStream(112 * readings.size());
     try (JsonGenerator json = MAPPER.createGenerator(out)) {
       json.writeStartArray();
       for (Reading reading : readings) {
         // Whatever a reading holds, the node refuses it alone and not the whole body.
-        String sensor = reading.sensor();
-        json.writeStartObject()
-            .writeStringProperty(
-                "sensor", sensor.substring(0, Math.min(sensor.length(), MAX_SENSOR_CHARS)));
+
+        json.writeStartObject().writeStringProperty("sensor", cut(reading.sensor()));
         if (Math.abs(reading.time().getEpochSecond()) < Long.MAX_VALUE / 1000) {
           json.writeNumberProperty("time", reading.time().toEpochMilli());
         } else {
@@ -78,8 +80,9 @@ final class Json {
         }
         json.writeNumberProperty("lat", reading.lat())
             .writeNumberProperty("lon", reading.lon())
-            .writeNumberProperty("value", reading.value())
-            .writeEndObject();
+            .writeNumberProperty("value", reading.value());
+        reading.tags().forEach((tag, text) -> json.writeStringProperty(cut(tag), cut(text)));
+        json.writeEndObject();
       }
       json.writeEndArray();
     }

@@ -48,6 +48,11 @@ public record Query(String dataset, Map<String, String> parameters) {
     return withNumbers("max_value", greatest);
   }
 
+  /** Only readings with these tags, as in {@code class:car|truck,heading:315..45}. */
+  public Query where(String tags) {
+    return with("where", tags);
+  }
+
   private Query withNumbers(String name, double... numbers) {
     return with(
         name,
@@ -78,6 +83,26 @@ public record Query(String dataset, Map<String, String> parameters) {
         .with("window", "1d")
         .with("step", "1d")
         .with("tz", zone.getId());
+  }
+
+  /** Pools the readings into a typical week, by the clock of a zone. The step must divide a day. */
+  public Query typicalWeek(Duration step, ZoneId zone) {
+    return with("fold", "1w").with("step", step.toMillis() + "ms").with("tz", zone.getId());
+  }
+
+  /** The same for a typical day. */
+  public Query typicalDay(Duration step, ZoneId zone) {
+    return typicalWeek(step, zone).with("fold", "1d");
+  }
+
+  /** Adds the number of distinct sensors, and the median of their own averages. */
+  public Query withSensors() {
+    return with("with", "sensors");
+  }
+
+  /** Adds up to nine, such as 50 and 85. */
+  public Query percentiles(double... percents) {
+    return withNumbers("percentiles", percents);
   }
 
   /** Sets any parameter of the HTTP API, as in {@code with("from", "now-10m/m")}. */

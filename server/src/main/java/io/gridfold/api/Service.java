@@ -28,9 +28,19 @@ public interface Service extends Changes {
    *
    * @param totals one for each {@link Buckets} asked. A piece's hold only the work
    * @param pieces for each that is a piece, its tiles' cells, which are yet to be added up
+   * @param tallies for each that has a breakdown, what its tiles have packed
    * @param nodes how many nodes took part
    */
-  record Answer(long cut, List<Totals> totals, List<List<PieceCells>> pieces, int nodes) {}
+  record Answer(
+      long cut,
+      List<Totals> totals,
+      List<List<PieceCells>> pieces,
+      List<List<long[]>> tallies,
+      int nodes) {
+    public Answer(long cut, List<Totals> totals, List<List<PieceCells>> pieces, int nodes) {
+      this(cut, totals, pieces, List.of(), nodes);
+    }
+  }
 
   /**
    * A dataset.
@@ -52,6 +62,15 @@ public interface Service extends Changes {
   record Catalog(long cut, List<DatasetInfo> datasets, Map<String, Integer> ids) {
     public Catalog(long cut, List<DatasetInfo> datasets) {
       this(cut, datasets, Map.of());
+    }
+
+    /** Null if there is no such dataset. */
+    public @Nullable Tags tags(String dataset) {
+      return datasets.stream()
+          .filter(one -> one.name.equals(dataset))
+          .map(DatasetInfo::tags)
+          .findAny()
+          .orElse(null);
     }
   }
 

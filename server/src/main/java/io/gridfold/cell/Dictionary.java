@@ -2,6 +2,7 @@ package io.gridfold.cell;
 
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.SensorNames;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -10,7 +11,7 @@ import java.lang.foreign.MemorySegment;
  * pages lie end to end, so an entry counts only if it names a sound block that ends where the next
  * page begins, and no other block does. Any thread may read.
  */
-record Dictionary(Image image, int size, int directoryOffset) {
+record Dictionary(Image image, int size, int directoryOffset) implements SensorNames {
   private static final int PAGE_SENSORS = 32;
   private static final int MAX_PAGE_WORDS = PAGE_SENSORS * (1 + Rows.MAX_SENSOR_BYTES) / Long.BYTES;
 
@@ -95,6 +96,14 @@ record Dictionary(Image image, int size, int directoryOffset) {
     int offset = out.offset();
     out.unchecked(directory, directory.length);
     return offset;
+  }
+
+  @Override
+  public int id(int code, byte[] into, int at) {
+    Reader reader = Scratch.get().sensor;
+    reader.seek(this, code);
+    System.arraycopy(reader.bytes(), reader.from(), into, at, reader.length());
+    return reader.length();
   }
 
   /** For a pass over many, which reads each page once. */

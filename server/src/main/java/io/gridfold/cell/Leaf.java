@@ -99,6 +99,9 @@ final class Leaf {
       blocks.add(image, offsets[LON], offsets[LAT]);
     }
     blocks.add(image, offsets[!lat ? VALUE : lon ? LON : LAT], offsets[time ? SENSOR : TIME]);
+    if (Column.has(columns, Column.TAGS) && bits[TAG] > 0) {
+      blocks.add(image, offsets[TAG], offsets[LAYER]);
+    }
   }
 
   int rows() {
@@ -141,6 +144,16 @@ final class Leaf {
       long distance = limit - bases[column];
       long number = column == VALUE ? Math.ceilDiv(distance, valueStep()) : distance;
       Kernels.planes().markBelow(planes(column), strips, bits[column], number, mask);
+    }
+  }
+
+  /** The same for the lowest so many bits of the tags. */
+  void markTagsBelow(int lowBits, int limit, long[] mask) {
+    int held = Math.min(lowBits, bits[TAG]);
+    if (limit >= 1 << held) {
+      Marks.setFirst(rows, rows, mask);
+    } else {
+      Kernels.planes().markBelow(planes(TAG), strips, held, limit, mask);
     }
   }
 

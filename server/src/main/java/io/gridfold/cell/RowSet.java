@@ -123,15 +123,14 @@ public final class RowSet {
   private boolean holds(Arrivals arrivals, int row) {
     int hash = arrivals.hashes()[row];
     for (int own = heads[chain(hash)] - 1; own >= 0; own = Pairs.low(links[own]) - 1) {
-      if (Pairs.high(links[own]) == hash && equal(own, arrivals.rows(), row)) {
+      if (Pairs.high(links[own]) == hash && equal(rows.build(), own, arrivals.rows(), row)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean equal(int ownRow, Rows other, int row) {
-    Rows own = rows.build();
+  static boolean equal(Rows own, int ownRow, Rows other, int row) {
     return own.timeMillis()[ownRow] == other.timeMillis()[row]
         && own.lonE7()[ownRow] == other.lonE7()[row]
         && own.latE7()[ownRow] == other.latE7()[row]

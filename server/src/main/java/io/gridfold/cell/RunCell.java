@@ -1,6 +1,7 @@
 package io.gridfold.cell;
 
 import io.gridfold.kernel.Kernels;
+import io.gridfold.reading.SensorNames;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Points;
 import io.gridfold.walk.Column;
@@ -75,6 +76,20 @@ final class RunCell extends RowChunk {
   @Override
   protected void markBelow(int column, long limit, long[] marks) {
     leaf.markBelow(COLUMNS[column], limit, marks);
+  }
+
+  @Override
+  protected void markTagsBelow(int bits, int limit, long[] marks) {
+    leaf.markTagsBelow(bits, limit, marks);
+  }
+
+  @Override
+  public SensorNames readSensors(int[] codes) {
+    long[] fields = leaf.decode(Leaf.SENSOR);
+    for (int row = 0; row < rows(); row++) {
+      codes[row] = (int) fields[row];
+    }
+    return Objects.requireNonNull(run).sensors();
   }
 
   @Override

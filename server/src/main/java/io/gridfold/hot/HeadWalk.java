@@ -2,6 +2,7 @@ package io.gridfold.hot;
 
 import io.gridfold.env.Turn;
 import io.gridfold.env.Work;
+import io.gridfold.reading.SensorNames;
 import io.gridfold.reading.Totals;
 import io.gridfold.walk.ArrayChunk;
 import io.gridfold.walk.Column;
@@ -10,19 +11,35 @@ import io.gridfold.walk.Walk;
 /** Offers a head's parts to a walk, and stands for each in turn. One thread uses it. */
 final class HeadWalk extends ArrayChunk {
   private final long[] parts;
+  private final Columns columns;
+  private final SensorIds ids;
 
   /** Where the summary of the part in hand is. */
   private int at;
 
-  private HeadWalk(Columns rows, long[] parts) {
+  private HeadWalk(Columns rows, long[] parts, SensorIds ids) {
     super(rows.lons, rows.lats, rows.times, rows.values);
     this.parts = parts;
+    this.ids = ids;
+    columns = rows;
   }
 
-  static void offer(Head.View head, Walk walk, SearchScratch scratch) {
+  @Override
+  protected char[] tags() {
+    return columns.tags;
+  }
+
+  @Override
+  public SensorNames readSensors(int[] codes) {
+    System.arraycopy(columns.sensors, start(), codes, 0, rows());
+    return ids;
+  }
+
+  static void offer(HeadRows rows, Walk walk, SearchScratch scratch) {
+    Head.View head = rows.head();
     if (walk.times().begins(walk.times().firstFrom(head.firstMillis()), head.lastMillis() + 1)) {
       Work.HOT_PART_SEARCHED.count(1);
-      new HeadWalk(head.columns(), head.parts()).offerParts(head, walk, scratch);
+      new HeadWalk(head.columns(), head.parts(), rows.ids()).offerParts(head, walk, scratch);
     }
   }
 
@@ -49,13 +66,13 @@ final class HeadWalk extends ArrayChunk {
   }
 
   /** Brings in a set of columns together, and returns a number to keep. */
-  private long touch(int columns, int from, int until) {
+  private long touch(int wanted, int from, int until) {
     long seen = 0;
     for (int row = from; row < until + 7; row += 8) {
       seen += valuesE6[row];
-      seen += Column.has(columns, Column.LON) ? lonsE7[row] : 0;
-      seen += Column.has(columns, Column.LAT) ? latsE7[row] : 0;
-      seen += Column.has(columns, Column.TIME) ? timesMillis[row] : 0;
+      seen += Column.has(wanted, Column.LON) ? lonsE7[row] : 0;
+      seen += Column.has(wanted, Column.LAT) ? latsE7[row] : 0;
+      seen += Column.has(wanted, Column.TIME) ? timesMillis[row] : 0;
     }
     return seen;
   }

@@ -1,5 +1,7 @@
 package io.gridfold.hot;
 
+import io.gridfold.reading.SensorNames;
+
 /**
  * The ids of the sensors that an open slab's rows name by their codes. One id may have several
  * codes. The arrays may be longer than it needs, and nobody changes the part that it uses.
@@ -7,6 +9,13 @@ package io.gridfold.hot;
  * @param offsets the id of code {@code i} is the UTF-8 text from {@code offsets[i]} up to {@code
  *     offsets[i + 1]}
  */
-public record SensorIds(int size, int[] offsets, byte[] text) {
+public record SensorIds(int size, int[] offsets, byte[] text) implements SensorNames {
   public static final SensorIds NONE = new SensorIds(0, new int[1], new byte[0]);
+
+  @Override
+  public int id(int code, byte[] into, int at) {
+    int length = offsets[code + 1] - offsets[code];
+    System.arraycopy(text, offsets[code], into, at, length);
+    return length;
+  }
 }

@@ -3,6 +3,7 @@ package io.gridfold.hot;
 import io.gridfold.kernel.Kernels;
 import io.gridfold.kernel.Packed;
 import io.gridfold.kernel.PackedKernels;
+import io.gridfold.reading.SensorNames;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Points;
 import io.gridfold.walk.Column;
@@ -14,8 +15,11 @@ class SlabChunk extends RowChunk {
   /** The most rows that it can be opened on, wherever they begin. */
   static final int MOST_OPENED = MOST_ROWS - Packed.ALIGNED_ROWS;
 
+  /** A column of no width. */
+  private static final long NO_TAGS = 0;
+
   /** Its columns, in the order of the {@link Stripes}, and what their numbers count from. */
-  private final long[] columns = new long[Stripes.LATS + 1];
+  private final long[] columns = new long[Stripes.TAGS + 1];
 
   private final int[] origins = new int[columns.length];
   private final long[] found = new long[PackedKernels.TOTALS];
@@ -49,6 +53,10 @@ class SlabChunk extends RowChunk {
       columns[stripe] = Packed.from(Stripes.column(directory, inCell, stripe), aligned(from));
       origins[stripe] = Stripes.origin(directory, inCell, stripe);
     }
+    columns[Stripes.TAGS] =
+        Stripes.count(directory) > Stripes.TAGS
+            ? Packed.from(Stripes.column(directory, inCell, Stripes.TAGS), aligned(from))
+            : NO_TAGS;
     unpacked = false;
     setRows(from - aligned(from), until - aligned(from));
   }
@@ -61,6 +69,9 @@ class SlabChunk extends RowChunk {
     lines.want(columns[Stripes.NUMBERS], 0, rows());
     if (Column.has(wanted, Column.LAT)) {
       lines.want(columns[Stripes.LATS], 0, rows());
+    }
+    if (Column.has(wanted, Column.TAGS) && columns[Stripes.TAGS] != NO_TAGS) {
+      lines.want(columns[Stripes.TAGS], 0, rows());
     }
   }
 
@@ -90,6 +101,21 @@ class SlabChunk extends RowChunk {
     } else {
       Kernels.packed().markBelow(packed, rows(), number, marks);
     }
+  }
+
+  @Override
+  protected final void markTagsBelow(int bits, int limit, long[] marks) {
+    int held = Math.min(bits, Packed.widthOf(columns[Stripes.TAGS]));
+    if (limit > Packed.mask(held)) {
+      Marks.setFirst(rows(), rows(), marks);
+    } else {
+      Kernels.packed().markBelow(readable(Stripes.TAGS), held, rows(), limit, marks);
+    }
+  }
+
+  @Override
+  public final SensorNames readSensors(int[] codes) {
+    throw new IllegalStateException("a leaf holds no sensors, so a SlabScan must read them");
   }
 
   @Override
@@ -125,7 +151,7 @@ class SlabChunk extends RowChunk {
   }
 
   @Override
-  protected final void addEach(long[] marks, Totals totals, int firstBucket, int[] ofRows) {
+  public final void addEach(long[] marks, Totals totals, int firstBucket, int[] ofRows) {
     if (hasShorts() && offsets <= rows()) {
       shorts().addEach(marks, rows(), ofRows);
       shorts.moveTo(totals, firstBucket, offsets, code);

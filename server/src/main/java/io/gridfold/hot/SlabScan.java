@@ -7,6 +7,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.SensorNames;
 import io.gridfold.walk.RowChunk;
 import io.gridfold.walk.Walk;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ import java.util.function.Consumer;
  * leaf come next and when they are. Between batches it keeps only ranks, which mean the same in
  * memory and in every file. One thread uses it at a time.
  */
-public final class SlabScan {
+public final class SlabScan implements SensorNames {
   private static final int MOST_ROWS = 32_000;
 
   /** The batch, in arrays that the next one overwrites. */
@@ -117,6 +118,7 @@ public final class SlabScan {
   }
 
   /** Copies the id of one of the {@link #sensors} of any batch, and returns its length. */
+  @Override
   public int id(int code, byte[] into, int at) {
     try (var access = open()) {
       return access.readId(code, into, at);
@@ -133,7 +135,7 @@ public final class SlabScan {
 
   /** Gives a walk all the rows, with every column that it knows. */
   void offer(Walk walk) {
-    withSensors = false;
+    withSensors = walk.readsSensors();
     int[] listed = new int[RowChunk.MOST_ROWS];
     int[] noText = new int[times.length + 1];
     while (next()) {
@@ -142,7 +144,7 @@ public final class SlabScan {
         for (int i = 0; i < listed.length; i++) {
           listed[i] = first + i;
         }
-        walk.scan(rows, listed, Math.min(listed.length, size - first));
+        walk.scan(rows, listed, Math.min(listed.length, size - first), at -> sensors[at], this);
         Turn.giveWay();
       }
     }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SlabVersion {
   /** A leaf tells a row's span, but its very time must be worked out. */
-  private static final int QUICK_COLUMNS = Column.setOf(Column.LON, Column.LAT, Column.VALUE);
+  private static final int QUICK_COLUMNS =
+      Column.setOf(Column.LON, Column.LAT, Column.VALUE, Column.TAGS);
 
   /** A joined file keeps its parts' codes and all their ids. */
   private record SameCodes(int endCode, long hash) implements SlabDraft.Numbering {

@@ -7,6 +7,8 @@ import io.gridfold.api.LostReadings;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
+import io.gridfold.input.TagsJson;
+import io.gridfold.reading.Tags;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,7 @@ import tools.jackson.databind.JsonNode;
  */
 record AdminEndpoints(Service service) {
   private static final int BODY_BYTES = 4096;
+  private static final int TAGS_BYTES = 16 << 10;
   private static final Duration LONGEST_DRILL = Duration.ofHours(1);
 
   void create(Exchange exchange, Parameters parameters) {
@@ -52,6 +55,26 @@ record AdminEndpoints(Service service) {
                   changes(exchange).setRetention(dataset, millis),
                   "-X PUT $URL/v1/datasets/%s/retention -H 'Content-Type: application/json' -d '{\"retention\": \"%s\"}'"
                       .formatted(dataset, retention));
+            }));
+  }
+
+  void declare(Exchange exchange, Parameters parameters) {
+    String dataset = parameters.dataset();
+    exchange.readBody(
+        new Body(
+            exchange,
+            TAGS_BYTES,
+            (bytes, length) -> {
+              Tags tags;
+              try {
+                tags = TagsJson.read(Json.MAPPER.readTree(bytes, 0, length));
+              } catch (JacksonException e) {
+                throw Json.refusal(e);
+              }
+              replyCut(
+                  exchange,
+                  "declare the tags of dataset " + dataset,
+                  changes(exchange).declare(dataset, tags));
             }));
   }
 

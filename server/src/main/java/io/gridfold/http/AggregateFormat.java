@@ -2,11 +2,12 @@ package io.gridfold.http;
 
 import io.netty.util.AsciiString;
 
-/** The forms of an aggregate's reply. */
+/** The forms of the reply to an aggregate or a grid. */
 enum AggregateFormat {
   JSON(Json.TYPE),
   CSV(AsciiString.cached("text/csv; charset=utf-8")),
-  GEOJSON(AsciiString.cached("application/geo+json"));
+  GEOJSON(AsciiString.cached("application/geo+json")),
+  PROMETHEUS(AsciiString.cached("text/plain; version=0.0.4; charset=utf-8"));
 
   @SuppressWarnings("ImmutableEnumChecker") // nobody changes its bytes
   final AsciiString type;
@@ -15,8 +16,9 @@ enum AggregateFormat {
     this.type = type;
   }
 
-  static AggregateFormat parse(Parameters parameters) {
-    return switch (parameters.oneOf("format", "json", "csv", "geojson")) {
+  static AggregateFormat named(String word) {
+    return switch (word) {
+      case "prometheus" -> PROMETHEUS;
       case "csv" -> CSV;
       case "geojson" -> GEOJSON;
       default -> JSON;

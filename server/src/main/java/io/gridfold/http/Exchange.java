@@ -64,6 +64,7 @@ final class Exchange {
   private @Nullable Consumer<HttpContent> body;
   private @Nullable CompletableFuture<?> awaited;
   private @Nullable Runnable cleanUp;
+  private @Nullable Supplier<@Nullable CompletableFuture<?>> refusalCheck;
   private @Nullable LongConsumer timer;
   private HttpError.@Nullable Code error;
   private byte[] brokenEnd = new byte[0];
@@ -191,6 +192,11 @@ final class Exchange {
     } catch (RuntimeException e) {
       fail(e);
     }
+  }
+
+  /** Holds a 400 back until a check has ended, if there is one. Its failure is then the reply. */
+  void confirmRefusalWith(Supplier<@Nullable CompletableFuture<?>> check) {
+    refusalCheck = check;
   }
 
   /** Runs an action when the exchange ends, however it does. */
@@ -334,6 +340,14 @@ final class Exchange {
     HttpError error = HttpError.of(failure);
     if (replied) {
       breakOff();
+      return;
+    }
+    if (error.code.status == 400
+        && refusalCheck != null
+        && refusalCheck.get() instanceof CompletableFuture<?> check) {
+      refusalCheck = null;
+      body = null;
+      await(check, _ -> fail(error));
       return;
     }
     this.error = error.code;

@@ -7,6 +7,7 @@ import io.gridfold.input.CsvExport;
 import io.gridfold.input.CsvStream;
 import io.gridfold.reading.Box;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -32,21 +33,27 @@ record ExportEndpoints(Service service) {
 
   void readings(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
-    Scope scope = Scope.parse(parameters);
+    Scope scope = Scope.parse(exchange, service, parameters);
     List<Box> boxes =
         scope.area().boxes(TimeRange.parse(parameters, parameters.nowMillis(service)));
     exchange.permit.claim(scope, 1);
     scope.lease(exchange.lease);
-    var csv = new CsvStream();
-    var form =
-        new Form(
-            "text/csv; charset=utf-8",
-            new byte[0],
-            page -> csv.page(page.rows()),
-            csv::end,
-            CsvExport.brokenStart(),
-            CsvExport.brokenEnd());
-    open(exchange, "an export", () -> service.export(dataset, boxes, scope.selection()), _ -> form);
+
+    open(
+        exchange,
+        "an export",
+        () -> service.export(dataset, boxes, scope.selection()),
+        catalog -> {
+          scope.tags().requireUnchanged();
+          var csv = new CsvStream(Objects.requireNonNull(catalog.tags(dataset)));
+          return new Form(
+              "text/csv; charset=utf-8",
+              new byte[0],
+              page -> csv.page(page.rows()),
+              csv::end,
+              CsvExport.brokenStart(),
+              CsvExport.brokenEnd());
+        });
   }
 
   void backup(Exchange exchange) {

@@ -2,6 +2,7 @@ package io.gridfold.http;
 
 import static io.gridfold.input.BadInputException.quote;
 
+import io.gridfold.reading.Where;
 import io.gridfold.region.Region;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -9,9 +10,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** The GeoJSON body of a query. Immutable, and equal only to itself. */
@@ -26,7 +30,8 @@ final class Features {
    *
    * @param id its own as it was written, or else its index
    */
-  record Feature(String id, boolean idIsText, boolean isBareGeometry, Region region) {
+  record Feature(
+      String id, boolean idIsText, boolean isBareGeometry, Region region, @Nullable String where) {
     void writeId(JsonGenerator out) {
       out.writeName("id");
       var _ = idIsText ? out.writeString(id) : out.writeNumber(id);
@@ -44,12 +49,23 @@ final class Features {
   /** The most bytes that the ids take in a reply that has each once. */
   final long idBytes;
 
-  private Features(byte[] text, int windows, MemoryBudget.Lease lease) {
+  private Features(byte[] text, List<Feature> all, Map<String, Where> known, KnownTags tags) {
     this.text = text;
-    all = new GeoJsonRegions(windows, lease).read(text);
-    groups = new RegionGroups(all.stream().map(Feature::region).toList());
+    this.all = all;
+    List<Where> wheres =
+        all.stream()
+            .map(one ->
+                one.where == null ? Where.ALL : known.computeIfAbsent(one.where, tags::where))
+            .toList();
+    groups =
+        new RegionGroups(
+            all.stream().map(Feature::region).toList(), known.isEmpty() ? List.of() : wheres);
     idBytes =
         all.stream().flatMapToInt(one -> one.id.chars()).mapToLong(Features::printedBytes).sum();
+  }
+
+  Features under(KnownTags tags) {
+    return new Features(text, all, new HashMap<>(), tags);
   }
 
   private static int printedBytes(int character) {
@@ -59,7 +75,7 @@ final class Features {
   }
 
   /** Reads the body of a query for so many windows. Its memory stays leased. */
-  static void read(Exchange exchange, int windows, Consumer<Features> next) {
+  static void read(Exchange exchange, int windows, KnownTags tags, Consumer<Features> next) {
     HttpHeaders headers = exchange.request.headers();
     String type = headers.get(HttpHeaderNames.CONTENT_TYPE, "");
     if (!TYPES.contains(type.split(";", -1)[0].strip().toLowerCase(Locale.ROOT))) {
@@ -81,7 +97,8 @@ final class Features {
                               ? unzip(bytes, length, exchange.lease)
                               : Arrays.copyOf(bytes, length);
                       exchange.lease.resize((long) length + text.length);
-                      var features = new Features(text, windows, exchange.lease);
+                      var reader = new GeoJsonRegions(windows, tags, exchange.lease);
+                      var features = new Features(text, reader.read(text), reader.wheres, tags);
                       exchange.lease.grow(-length);
                       return features;
                     },

@@ -8,10 +8,13 @@ import io.gridfold.reading.Totals;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.util.List;
 import tools.jackson.core.JsonGenerator;
 
 /** Prints the figures of an answer. Any thread may call. */
 final class Figures {
+
+  static final List<String> NAMES = List.of("count", "sum", "avg", "min", "max");
 
   private static final long UNITS_IN_ONE = 1_000_000;
   private static final long EXACT_IN_A_DOUBLE = 1L << 53;
@@ -45,6 +48,25 @@ final class Figures {
     out.writeNumberProperty("avg", average(sumE6, count));
     out.writeName("min").writeNumber(Decimals.value(totals.minE6(bucket)));
     out.writeName("max").writeNumber(Decimals.value(totals.maxE6(bucket)));
+  }
+
+  /** The same as text, which for null is nothing. */
+  static List<String> cells(Totals totals, int bucket) {
+    long count = totals.count(bucket);
+    if (count == 0) {
+      return List.of("0", "0", "", "", "");
+    }
+    BigInteger sumE6 = totals.sumE6(bucket);
+    return List.of(
+        Long.toString(count),
+        Decimals.value(sumE6),
+        averageText(sumE6, count),
+        Decimals.value(totals.minE6(bucket)),
+        Decimals.value(totals.maxE6(bucket)));
+  }
+
+  static String averageText(BigInteger sumE6, long count) {
+    return BigDecimal.valueOf(average(sumE6, count)).toPlainString();
   }
 
   /** The double nearest to the exact average. */

@@ -21,6 +21,7 @@ final class GeoJsonObject {
   @Nullable String id;
   boolean idIsText;
   @Nullable String radius;
+  @Nullable String where;
   @Nullable Nest coordinates;
   @Nullable GeoJsonObject geometry;
   @Nullable List<GeoJsonObject> geometries;

@@ -7,15 +7,17 @@ import io.gridfold.http.Features.Feature;
 import io.gridfold.http.GeoJsonObject.Nest;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.ReferenceSystem;
+import io.gridfold.reading.Where;
 import io.gridfold.region.Region;
 import io.gridfold.region.Stroke;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -37,6 +39,10 @@ final class GeoJsonRegions {
       Set.of(
           "type", "id", "crs", "properties", "coordinates", "geometry", "geometries", "features");
 
+  /** What each text of a feature's {@code where} means. */
+  final Map<String, Where> wheres = new HashMap<>();
+
+  private final KnownTags tags;
   private final int windows;
   private final MemoryBudget.Lease lease;
   private final List<Feature> features = new ArrayList<>();
@@ -48,7 +54,8 @@ final class GeoJsonRegions {
 
   private boolean inFeature;
 
-  GeoJsonRegions(int windows, MemoryBudget.Lease lease) {
+  GeoJsonRegions(int windows, KnownTags tags, MemoryBudget.Lease lease) {
+    this.tags = tags;
     this.lease = lease;
     this.windows = Math.max(1, windows);
   }
@@ -95,7 +102,7 @@ final class GeoJsonRegions {
           members.idIsText = !in.currentToken().isNumeric();
         }
         case "crs" -> ReferenceSystem.requireWgs84(in);
-        case "properties" -> members.radius = radius(in);
+        case "properties" -> properties(in, members);
         case "coordinates" -> members.coordinates = coordinates(in);
         case "geometry" -> members.geometry = object(in, false);
         case "geometries" -> members.geometries = geometries(in);
@@ -138,21 +145,24 @@ final class GeoJsonRegions {
     return GeoJsonObject.nonEmpty(geometries);
   }
 
-  private @Nullable String radius(JsonParser in) {
-    String radius = null;
-    boolean seen = false;
+  private void properties(JsonParser in, GeoJsonObject feature) {
+    boolean seenRadius = false;
+    boolean seenWhere = false;
     if (in.currentToken() == JsonToken.START_OBJECT) {
       for (String name = in.nextName(); name != null; name = in.nextName()) {
         JsonToken value = in.nextToken();
         if (name.equals("radius")) {
-          requireOnce(!seen, name);
-          seen = true;
-          radius = value == JsonToken.VALUE_NULL ? null : text(in);
+          requireOnce(!seenRadius, name);
+          seenRadius = true;
+          feature.radius = value == JsonToken.VALUE_NULL ? null : text(in);
+        } else if (name.equals("where")) {
+          requireOnce(!seenWhere, name);
+          seenWhere = true;
+          feature.where = value == JsonToken.VALUE_NULL ? null : scalar(in, name);
         }
         in.skipChildren();
       }
     }
-    return radius;
   }
 
   private Nest coordinates(JsonParser in) {
@@ -244,9 +254,24 @@ final class GeoJsonRegions {
     }
     var strokes = new ArrayList<Stroke>();
     geometry.forEachStroke(feature.radius, stroke -> strokes.add(leased(stroke)));
+    if (feature.where != null) {
+      wheres.computeIfAbsent(feature.where, this::where);
+    }
     String id = Objects.requireNonNullElseGet(feature.id, () -> Integer.toString(features.size()));
     features.add(
-        new Feature(id, feature.idIsText, !feature.type.equals("Feature"), Region.of(strokes)));
+        new Feature(
+            id,
+            feature.idIsText,
+            !feature.type.equals("Feature"),
+            Region.of(strokes),
+            feature.where));
+  }
+
+  private Where where(String text) {
+    Where where = tags.where(text);
+    lease.grow(
+        HEAP_BYTES_AN_OBJECT + 20L * (where.angleEdges().size() + where.combinationEdges().size()));
+    return where;
   }
 
   /** Its corners have been leased once, as they were read. */

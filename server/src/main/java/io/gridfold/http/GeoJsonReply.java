@@ -1,7 +1,6 @@
 package io.gridfold.http;
 
 import io.gridfold.api.Service;
-import io.gridfold.reading.Totals;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -14,7 +13,11 @@ import tools.jackson.core.JsonToken;
  * Prints a query's features as they were sent, each with its last window among its properties. It
  * reads the body a second time, so that no tree of it is held. Any thread may call.
  */
-record GeoJsonReply(Features features, List<TimeRange> windows, IntFunction<Totals> totalsOfPlace) {
+record GeoJsonReply(
+    Features features,
+    Windows windows,
+    List<String> extraNames,
+    IntFunction<PlaceFigures> ofPlace) {
   /** A reply that is sent as the next query has these replaced. */
   private static final Set<String> FIGURES =
       Set.of("from", "to", "count", "sum", "avg", "min", "max");
@@ -76,10 +79,12 @@ record GeoJsonReply(Features features, List<TimeRange> windows, IntFunction<Tota
     out.writeEndObject();
   }
 
-  private static void copyOwnProperties(JsonParser in, JsonGenerator out) {
+  private void copyOwnProperties(JsonParser in, JsonGenerator out) {
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       in.nextToken();
-      if (FIGURES.contains(name)) {
+      if (FIGURES.contains(name)
+          || extraNames.contains(name)
+          || (windows.fold() != null && name.equals("slot"))) {
         in.skipChildren();
       } else {
         copy(in, out.writeName(name));
@@ -88,9 +93,9 @@ record GeoJsonReply(Features features, List<TimeRange> windows, IntFunction<Tota
   }
 
   private void endProperties(JsonGenerator out, int place) {
-    if (!windows.isEmpty()) {
-      Figures.write(out, windows.getLast());
-      Figures.write(out, totalsOfPlace.apply(place), windows.size() - 1);
+    if (windows.count() > 0) {
+      windows.writeLabel(out, windows.count() - 1);
+      ofPlace.apply(place).write(out, windows.count() - 1);
     }
     out.writeEndObject();
   }

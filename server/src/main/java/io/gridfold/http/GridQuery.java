@@ -3,29 +3,33 @@ package io.gridfold.http;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.gridfold.api.Service;
+import io.gridfold.input.Decimals;
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Extent;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.util.ByteArrayBuilder;
 
-/** A {@code grid} request: a heat map, as cells or as GeoJSON. */
+/** A {@code grid} request: a heat map, as cells, GeoJSON or CSV. */
 record GridQuery(
-    String dataset, Scope scope, TimeRange range, int columns, int rows, boolean geoJson) {
+    String dataset, Scope scope, TimeRange range, int columns, int rows, AggregateFormat format) {
   static final List<String> PARAMETERS =
-      Scope.withValues(List.of("bbox", "from", "to", "tz", "cols", "rows", "format"));
+      Scope.withValues(List.of("bbox", "from", "to", "tz", "cols", "rows", "format", "where"));
 
   private static final int CELL_LIMIT = 65_536;
   private static final int DEFAULT_SIDE = 64;
   private static final int TOTALS_BYTES_A_CELL = 128;
 
-  static GridQuery parse(Parameters parameters, long nowMillis) {
+  static GridQuery parse(Exchange exchange, Service service, Parameters parameters) {
+    long nowMillis = parameters.nowMillis(service);
     var query =
         new GridQuery(
             parameters.dataset(),
-            Scope.parse(parameters),
+            Scope.parse(exchange, service, parameters),
             TimeRange.parse(parameters, nowMillis),
             side(parameters, "cols"),
             side(parameters, "rows"),
-            parameters.oneOf("format", "json", "geojson").equals("geojson"));
+            AggregateFormat.named(parameters.oneOf("format", "json", "geojson", "csv")));
     long cells = (long) query.columns * query.rows;
     if (cells > CELL_LIMIT) {
       throw HttpError.badRequest(
@@ -54,32 +58,61 @@ record GridQuery(
             dataset, scope.divide(columns, rows, range.edges()), exchange.waitedNanos()),
         answer -> {
           exchange.permit.searched(answer);
+          scope.tags().requireUnchanged();
           long filled = 0;
           for (Totals part : answer.totals()) {
             for (int cell = 0; cell < part.buckets(); cell++) {
               filled += Long.signum(part.count(cell));
             }
           }
-          long textBytes = filled * (geoJson ? 320 : 110);
+          long textBytes = filled * (isGeoJson() ? 320 : 110);
           exchange.lease.grow(2 * textBytes);
+          boolean csv = format == AggregateFormat.CSV;
+          if (csv) {
+            exchange.replyHeaders.set("Gridfold-Cut", answer.cut());
+          }
           AnswerBody.reply(
-              exchange,
-              geoJson ? "application/geo+json" : Json.TYPE,
-              textBytes,
-              () -> print(answer));
+              exchange, format.type, textBytes, () -> csv ? printCsv(answer) : print(answer));
         });
+  }
+
+  private boolean isGeoJson() {
+    return format == AggregateFormat.GEOJSON;
+  }
+
+  private byte[] printCsv(Service.Answer answer) {
+    Totals cells = Figures.addParts(answer);
+    var text = new ByteArrayBuilder();
+    CsvReply.addLine(text, "lon,lat", Figures.NAMES, List.of());
+    for (int cell = 0; cell < cells.buckets(); cell++) {
+      if (cells.count(cell) > 0) {
+        CsvReply.addLine(
+            text,
+            centre(scope.area().cell(cell % columns, columns, cell / columns, rows)),
+            Figures.cells(cells, cell),
+            List.of());
+      }
+    }
+    return text.toByteArray();
+  }
+
+  private static String centre(Area cell) {
+    long lonE7 = (cell.westE7() + cell.eastE7()) / 2;
+    return Decimals.degrees(lonE7 > Extent.HALF_TURN ? lonE7 - Extent.TURN : lonE7)
+        + ","
+        + Decimals.degrees(((long) cell.southE7() + cell.northE7()) / 2);
   }
 
   private byte[] print(Service.Answer answer) {
     Totals cells = Figures.addParts(answer);
     return Json.object(out -> {
-      if (geoJson) {
+      if (isGeoJson()) {
         out.writeStringProperty("type", "FeatureCollection");
       }
       out.writeNumberProperty("cut", answer.cut());
       Figures.write(out, range);
       out.writeNumberProperty("cols", columns).writeNumberProperty("rows", rows);
-      out.writeArrayPropertyStart(geoJson ? "features" : "cells");
+      out.writeArrayPropertyStart(isGeoJson() ? "features" : "cells");
       for (int cell = 0; cell < cells.buckets(); cell++) {
         if (cells.count(cell) > 0) {
           writeCell(out, cells, cell);
@@ -94,14 +127,14 @@ record GridQuery(
     int column = cell % columns;
     int row = cell / columns;
     out.writeStartObject();
-    if (geoJson) {
+    if (isGeoJson()) {
       out.writeStringProperty("type", "Feature");
       CellOutline.write(out, scope.area().cell(column, columns, row, rows));
       out.writeObjectPropertyStart("properties");
     }
     out.writeNumberProperty("col", column).writeNumberProperty("row", row);
     Figures.write(out, cells, cell);
-    if (geoJson) {
+    if (isGeoJson()) {
       out.writeEndObject();
     }
     out.writeEndObject();

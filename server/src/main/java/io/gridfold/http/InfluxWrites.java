@@ -18,7 +18,17 @@ final class InfluxWrites {
   static final String V2_PATH = "/api/v2/write";
 
   private static final List<String> READ =
-      List.of("precision", "sensor", "lat", "lon", "value", "exponents", "hemispheres", "constant");
+      List.of(
+          "precision",
+          "sensor",
+          "lat",
+          "lon",
+          "value",
+          "exponents",
+          "hemispheres",
+          "constant",
+          InputOptions.ANY_TAG,
+          "unknown");
 
   /** Clients send these unasked, and they mean nothing here. */
   private static final List<String> IGNORED =
@@ -89,16 +99,18 @@ final class InfluxWrites {
   }
 
   /** The Content-Type is not looked at, since the clients send several. */
-  static WriteRequest request(Parameters parameters, String datasetParameter) {
+  static WriteRequest request(
+      Exchange exchange, Service service, Parameters parameters, String datasetParameter) {
     String dataset =
         new Parameters(parameters.require(datasetParameter), parameters.values()).dataset();
     var options = new HashMap<>(parameters.values());
-    options.keySet().retainAll(READ);
+    options.keySet().removeIf(name -> !READ.contains(InputOptions.listedAs(name)));
     options.remove("precision", "");
     return new WriteRequest(
         dataset,
         InputFormat.LINE,
-        InputOptions.ofRequest(options).forDataset(dataset),
+        InputOptions.ofRequest(options, KnownTags.of(exchange, service, dataset).useFor(options))
+            .forDataset(dataset),
         InfluxWrites::reply);
   }
 

@@ -41,6 +41,11 @@ final class MemoryBudget {
       this.client = client;
     }
 
+    /** A further share for the same client, which its holder must give back. */
+    Lease another() {
+      return new Lease(client);
+    }
+
     /** From now on it can only shrink, which ends any work that would take more. */
     void close() {
       closed = true;

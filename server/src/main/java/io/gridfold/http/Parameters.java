@@ -3,6 +3,7 @@ package io.gridfold.http;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.gridfold.api.Service;
+import io.gridfold.input.InputOptions;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,7 +29,7 @@ record Parameters(String name, Map<String, String> values) {
       var values = new HashMap<String, String>();
       uri.parameters()
           .forEach((key, given) -> {
-            if (!known.contains(key)) {
+            if (!known.contains(InputOptions.listedAs(key))) {
               throw HttpError.badRequest(
                   "unknown parameter "
                       + quote(key)

@@ -104,7 +104,9 @@ final class Permit {
   private void check() {
     Route asked = Objects.requireNonNull(route);
     Grant grant = account.grant();
-    if (asked.right() instanceof Right right && !account.rights().contains(right)) {
+    if (asked.right() instanceof Right right
+        && !asked.takesAnyRight()
+        && !account.rights().contains(right)) {
       throw HttpError.forbidden("this needs a token with the right to " + right.word());
     }
     if (grant.isNarrowed() && !asked.takesNarrowed()) {

@@ -46,7 +46,7 @@ record PiecesQuery(
   static PiecesQuery parse(Parameters parameters, Service service) {
     String dataset = parameters.dataset();
     List<Piece> pieces = pieces(level(parameters.require("level")), parameters.require("pieces"));
-    Selection values = Scope.parse(parameters).selection();
+    Selection values = Scope.values(parameters);
     boolean packed = parameters.oneOf("format", "json", "packed").equals("packed");
     if (!(parameters.get("window") instanceof String window)) {
       boolean moving = parameters.isRelativeToNow();

@@ -4,6 +4,7 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import io.gridfold.reading.Where;
 import io.gridfold.region.Extent;
 import io.gridfold.region.Region;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ final class RegionGroups {
   private static final int FEWEST_PARTS = 16;
   private static final int CURVE_BITS = 15;
 
-  private record Group(List<Region> regions, Box bounds) {}
+  private record Group(List<Region> regions, List<Where> wheres, Box bounds) {}
 
   private final List<Group> groups = new ArrayList<>();
   private final int groupSize;
@@ -27,7 +28,8 @@ final class RegionGroups {
   /** Each region's position along the curve. */
   private final int[] ranks;
 
-  RegionGroups(List<Region> regions) {
+  /** There is a where for each region, or none at all. */
+  RegionGroups(List<Region> regions, List<Where> wheres) {
     long[] order = new long[regions.size()];
     Arrays.setAll(order, at -> (long) alongCurve(regions.get(at).bounds()) << Integer.SIZE | at);
     Arrays.sort(order);
@@ -35,14 +37,18 @@ final class RegionGroups {
     groupSize = Math.clamp(Math.ceilDiv(order.length, FEWEST_PARTS), 1, Selection.MAX_REGIONS);
     for (int first = 0; first < order.length; first += groupSize) {
       var members = new ArrayList<Region>(groupSize);
+      var theirs = new ArrayList<Where>(0);
       for (int rank = first; rank < Math.min(order.length, first + groupSize); rank++) {
         ranks[(int) order[rank]] = rank;
         members.add(regions.get((int) order[rank]));
+        if (!wheres.isEmpty()) {
+          theirs.add(wheres.get((int) order[rank]));
+        }
       }
-      groups.add(new Group(members, Selection.ALL.in(members).bounds()));
+      groups.add(new Group(members, theirs, Selection.ALL.in(members).bounds()));
     }
     if (groups.isEmpty()) {
-      groups.add(new Group(List.of(), new Box(0, 0, 0, 0, 0, 0)));
+      groups.add(new Group(List.of(), List.of(), new Box(0, 0, 0, 0, 0, 0)));
     }
   }
 
@@ -60,17 +66,26 @@ final class RegionGroups {
       Buckets place = Buckets.of(group.bounds);
       parts.add(
           new Buckets(place.lonEdgesE7(), place.latEdgesE7(), timeEdgesMillis)
-              .selecting(values.in(group.regions)));
+              .selecting(values.in(group.regions, group.wheres)));
     }
     return parts;
+  }
+
+  int partOf(int region) {
+    return ranks[region] / groupSize;
+  }
+
+  /** A region's number within its part. */
+  int placeOf(int region) {
+    return ranks[region] % groupSize;
   }
 
   /** One region's share of the parts' totals, with a bucket for each span of time. */
   Totals spans(List<Totals> parts, int region, int spans) {
     var own = new Totals(spans);
-    int rank = ranks[region];
+
     for (int span = 0; span < spans; span++) {
-      own.add(span, parts.get(rank / groupSize), rank % groupSize * spans + span);
+      own.add(span, parts.get(partOf(region)), placeOf(region) * spans + span);
     }
     return own;
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the query parameters that it knows; null ignores them all, as pages do
  * @param readsBody if not, a request that has a body is refused
  * @param takesNarrowed if not, a token with datasets or an area is refused
+ * @param takesAnyRight whether a token with another right may ask as well
  * @param dataset the one that a request reads or writes; null if there is no such one
  */
 record Route(
@@ -23,6 +24,7 @@ record Route(
     Endpoint endpoint,
     boolean readsBody,
     boolean takesNarrowed,
+    boolean takesAnyRight,
     @Nullable Function<Parameters, String> dataset) {
   Route(
       HttpMethod method,
@@ -30,21 +32,29 @@ record Route(
       @Nullable Right right,
       @Nullable List<String> parameters,
       Endpoint endpoint) {
-    this(method, path, right, parameters, endpoint, false, false, null);
+    this(method, path, right, parameters, endpoint, false, false, false, null);
   }
 
   Route readingBody() {
-    return new Route(method, path, right, parameters, endpoint, true, takesNarrowed, dataset);
+    return new Route(
+        method, path, right, parameters, endpoint, true, takesNarrowed, takesAnyRight, dataset);
   }
 
   /** Opens it to the tokens that have its dataset. Its endpoint must call {@link Permit#claim}. */
   Route about(Function<Parameters, String> itsDataset) {
-    return new Route(method, path, right, parameters, endpoint, readsBody, true, itsDataset);
+    return new Route(
+        method, path, right, parameters, endpoint, readsBody, true, takesAnyRight, itsDataset);
   }
 
   /** Opens it to narrowed tokens, since its reply tells nothing beyond a token's own datasets. */
   Route forNarrowedToo() {
-    return new Route(method, path, right, parameters, endpoint, readsBody, true, null);
+    return new Route(
+        method, path, right, parameters, endpoint, readsBody, true, takesAnyRight, null);
+  }
+
+  Route forAnyRight() {
+    return new Route(
+        method, path, right, parameters, endpoint, readsBody, takesNarrowed, true, dataset);
   }
 
   /** Starts to serve a request, on its event loop. A refusal is thrown. */

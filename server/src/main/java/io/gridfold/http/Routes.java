@@ -31,25 +31,24 @@ final class Routes {
     Route.Endpoint aggregate =
         (exchange, parameters) -> {
           exchange.timeWith(shared.meters.aggregateNanos);
-          AggregateQuery.parse(parameters, parameters.nowMillis(service)).serve(exchange, service);
+          AggregateQuery.parse(exchange, service, parameters).serve(exchange, service);
         };
     Route.Endpoint regions =
         (exchange, parameters) -> {
           exchange.timeWith(shared.meters.aggregateNanos);
-          AggregateQuery.parse(parameters, parameters.nowMillis(service))
-              .serveBody(exchange, service);
+          AggregateQuery.parse(exchange, service, parameters).serveBody(exchange, service);
         };
     Route.Endpoint grid =
         (exchange, parameters) -> {
           exchange.timeWith(shared.meters.gridNanos);
-          GridQuery.parse(parameters, parameters.nowMillis(service)).serve(exchange, service);
+          GridQuery.parse(exchange, service, parameters).serve(exchange, service);
         };
     Route.Endpoint pieces =
         (exchange, parameters) -> {
           exchange.timeWith(shared.meters.piecesNanos);
           PiecesQuery.parse(parameters, service).serve(exchange, service);
         };
-    Route.Endpoint write = (e, p) -> writes.serve(e, WriteRequest.of(e, p));
+    Route.Endpoint write = (e, p) -> writes.serve(e, WriteRequest.of(e, service, p));
     return List.of(
         onDataset(POST, "/readings", WRITE, InputOptions.PARAMETERS, write).readingBody(),
         influx(InfluxWrites.V1_PATH, "db", InfluxWrites.V1_PARAMETERS, writes),
@@ -70,6 +69,8 @@ final class Routes {
         new Route(POST, "/v1/loss/accept", ADMIN, List.of("id"), admin::acceptLoss),
         new Route(PUT, DATASET, ADMIN, List.of("retention"), admin::create),
         new Route(PUT, DATASET + "/retention", ADMIN, NONE, admin::setRetention).readingBody(),
+        new Route(PUT, DATASET + "/tags", ADMIN, NONE, admin::declare).readingBody(),
+        onDataset(GET, "/tags", READ, NONE, status::tags).forAnyRight(),
         new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),
         new Route(POST, "/v1/bootstrap", ADMIN, NONE, (e, _) -> admin.bootstrap(e)),
         new Route(POST, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::drain),
@@ -116,7 +117,7 @@ final class Routes {
             path,
             WRITE,
             parameters,
-            (e, p) -> writes.serve(e, InfluxWrites.request(p, dataset)))
+            (e, p) -> writes.serve(e, InfluxWrites.request(e, writes.service(), p, dataset)))
         .about(p -> p.require(dataset))
         .readingBody();
   }

@@ -2,6 +2,7 @@ package io.gridfold.http;
 
 import static io.gridfold.input.BadInputException.quote;
 
+import io.gridfold.api.Service;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.Decimals;
 import io.gridfold.reading.Buckets;
@@ -16,10 +17,17 @@ import org.jspecify.annotations.Nullable;
  * Which readings a query is about, whatever their time.
  *
  * @param area the {@code bbox}, or a box around the URL's region
- * @param selection the range of values, and that region
+ * @param selection the range of values, the tags, and that region
+ * @param where the URL's
  * @param features the regions of a body, which stand in for the area
  */
-record Scope(Area area, Selection selection, @Nullable Features features) implements Permit.Place {
+record Scope(
+    Area area,
+    Selection selection,
+    @Nullable Features features,
+    KnownTags tags,
+    @Nullable String where)
+    implements Permit.Place {
   private static final List<String> PLACES = List.of("bbox", "polygon", "circle");
 
   /** An endpoint's own parameters, and those that narrow it to a range of values. */
@@ -29,7 +37,8 @@ record Scope(Area area, Selection selection, @Nullable Features features) implem
 
   /** The parameters of an endpoint that takes a box, and so any other place in its URL. */
   static List<String> withRegions(List<String> own) {
-    return withValues(Stream.concat(own.stream(), Stream.of("polygon", "circle")).toList());
+    return withValues(
+        Stream.concat(own.stream(), Stream.of("polygon", "circle", "where")).toList());
   }
 
   /** Those that are left when the places are in the body. */
@@ -37,12 +46,15 @@ record Scope(Area area, Selection selection, @Nullable Features features) implem
     return all.stream().filter(name -> !PLACES.contains(name)).toList();
   }
 
-  static Scope parse(Parameters parameters) {
+  static Scope parse(Exchange exchange, Service service, Parameters parameters) {
+    var tags = KnownTags.of(exchange, service, parameters.name());
+    String where = parameters.get("where");
     String polygon = parameters.get("polygon");
     String circle = parameters.get("circle");
-    Selection values = values(parameters);
+    Selection values =
+        where == null ? values(parameters) : values(parameters).tagged(tags.where(where));
     if (polygon == null && circle == null) {
-      return new Scope(Area.parse(parameters.get("bbox")), values, null);
+      return new Scope(Area.parse(parameters.get("bbox")), values, null, tags, where);
     }
     List<String> given = PLACES.stream().filter(name -> parameters.get(name) != null).toList();
     if (given.size() > 1) {
@@ -50,10 +62,10 @@ record Scope(Area area, Selection selection, @Nullable Features features) implem
     }
     Region region =
         read(parameters, given.getFirst(), polygon != null ? Outlines::polygon : Outlines::circle);
-    return new Scope(Area.of(region.bounds()), values.in(List.of(region)), null);
+    return new Scope(Area.of(region.bounds()), values.in(List.of(region)), null, tags, where);
   }
 
-  private static Selection values(Parameters parameters) {
+  static Selection values(Parameters parameters) {
     String least = parameters.get("min_value");
     String greatest = parameters.get("max_value");
     if (least == null && greatest == null) {
@@ -91,7 +103,21 @@ record Scope(Area area, Selection selection, @Nullable Features features) implem
   }
 
   Scope of(Features body) {
-    return new Scope(area, selection, body);
+    return new Scope(area, selection, body, tags, where);
+  }
+
+  /** The same question, by the tags that the dataset has now. */
+  Scope current() {
+    if (!tags.haveChanged()) {
+      return this;
+    }
+    KnownTags now = tags.renewed();
+    return new Scope(
+        area,
+        where == null ? selection : selection.tagged(now.where(where)),
+        features == null ? null : features.under(now),
+        now,
+        where);
   }
 
   @Override

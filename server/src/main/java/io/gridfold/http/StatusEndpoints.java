@@ -1,6 +1,8 @@
 package io.gridfold.http;
 
 import io.gridfold.api.Service;
+import io.gridfold.input.TagsJson;
+import io.gridfold.reading.Tags;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -9,7 +11,6 @@ import tools.jackson.core.JsonGenerator;
 
 /** The endpoints that tell how the node and the cluster are. */
 record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsText) {
-  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   private static final List<String> PROBES = List.of("/healthz", "/readyz", "/metrics");
 
@@ -37,7 +38,7 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
     exchange.compute(
         Shared.BULK_BYTES,
         () -> metricsText.get().getBytes(StandardCharsets.UTF_8),
-        text -> exchange.reply(HttpResponseStatus.OK, PROMETHEUS_TEXT, text));
+        text -> exchange.reply(HttpResponseStatus.OK, AggregateFormat.PROMETHEUS.type, text));
   }
 
   void status(Exchange exchange) {
@@ -71,6 +72,20 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
         });
   }
 
+  void tags(Exchange exchange, Parameters parameters) {
+    String dataset = parameters.dataset();
+    exchange.permit.claim(_ -> true, 1);
+    exchange.await(
+        service.datasets(),
+        catalog -> {
+          Tags tags = catalog.tags(dataset);
+          if (tags == null) {
+            throw new HttpError(HttpError.Code.NOT_FOUND, "there is no dataset named " + dataset);
+          }
+          exchange.replyJson(Json.MAPPER.writeValueAsBytes(TagsJson.write(tags)));
+        });
+  }
+
   private static void write(Service.Catalog catalog, Grant grant, JsonGenerator out) {
     out.writeNumberProperty("cut", catalog.cut());
     out.writeArrayPropertyStart("datasets");
@@ -82,6 +97,9 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
       out.writeStringProperty("name", dataset.name());
       out.writeNumberProperty("retention_ms", dataset.retentionMillis());
       out.writeNumberProperty("horizon_ms", dataset.horizonMillis());
+      if (!dataset.tags().isEmpty()) {
+        out.writePOJOProperty("tags", TagsJson.write(dataset.tags()));
+      }
       if (catalog.ids().get(dataset.name()) instanceof Integer id) {
         out.writeNumberProperty("id", id);
       }

@@ -2,6 +2,7 @@ package io.gridfold.http;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
+import io.gridfold.input.BadInputException;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.nio.ByteBuffer;
@@ -20,14 +21,20 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows from sending an event.
 final class Watch {
   /** What equal watches have in common. */
-  record Key(EventLoop loop, Account account, String dataset, Scope scope, SlidingWindow sliding) {
+  record Key(
+      EventLoop loop,
+      Account account,
+      String dataset,
+      Scope scope,
+      SlidingWindow sliding,
+      Extras extras) {
     Key of(Features features) {
-      return new Key(loop, account, dataset, scope.of(features), sliding);
+      return new Key(loop, account, dataset, scope.of(features), sliding, extras);
     }
 
-    AggregateQuery queryAt(long nowMillis) {
+    AggregateQuery queryAt(Scope current, long nowMillis) {
       TimeRange trailing = sliding.trailing(nowMillis);
-      return new AggregateQuery(dataset, scope, new Windows(List.of(trailing)));
+      return new AggregateQuery(dataset, current, new Windows(List.of(trailing)), extras);
     }
   }
 
@@ -44,9 +51,11 @@ final class Watch {
   private final ScheduledFuture<?> ticks;
   private final @Nullable ScheduledFuture<?> keepAlives;
   private @Nullable CompletableFuture<Service.Answer> asked;
+  private Scope scope;
 
   Watch(Key key, Service service, Shared shared, long eventBytes) {
     this.key = key;
+    scope = key.scope();
     this.service = service;
     this.shared = shared;
     hasLargeEvents = eventBytes > HttpLimits.UNSENT_BYTES;
@@ -95,24 +104,26 @@ final class Watch {
     List<Exchange> audience = List.copyOf(streams);
     AggregateQuery query;
     try {
-      query = key.queryAt(service.now().toEpochMilli());
-    } catch (Refusal noTime) {
-      send(audience, errorEvent(noTime));
+      scope = scope.current();
+      query = key.queryAt(scope, service.now().toEpochMilli());
+    } catch (Refusal | BadInputException noTimeOrTag) {
+      send(audience, errorEvent(noTimeOrTag));
       return;
     }
     Permit permit = audience.getFirst().permit;
+    MemoryBudget.Lease lease = audience.getFirst().lease;
     try {
       permit.repeat();
-      asked = query.ask(service, 0);
+      asked = query.ask(service, lease, 0);
     } catch (HttpError refusal) {
       asked = CompletableFuture.failedFuture(refusal);
     }
     Executor printer =
         Objects.requireNonNullElse(
-            shared.poolFor(audience.getFirst().client, query.textBytes()), key.loop());
+            shared.poolFor(audience.getFirst().client, query.workBytes()), key.loop());
     asked
         .thenApplyAsync(permit::searched, key.loop())
-        .thenApplyAsync(answer -> event("data: ", query.print(answer)), printer)
+        .thenApplyAsync(answer -> event("data: ", query.print(answer, lease)), printer)
         .whenCompleteAsync(
             (event, failure) -> {
               asked = null;

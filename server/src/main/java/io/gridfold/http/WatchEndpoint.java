@@ -12,7 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * the same token.
  */
 final class WatchEndpoint {
-  static final List<String> PARAMETERS = Scope.withRegions(List.of("bbox", "window", "step", "tz"));
+  static final List<String> PARAMETERS =
+      Scope.withRegions(List.of("bbox", "window", "step", "tz", "with", "percentiles"));
 
   private static final long MIN_STEP_MILLIS = 10;
 
@@ -32,10 +33,10 @@ final class WatchEndpoint {
   /** Serves a POST, whose body has the regions. */
   void serveBody(Exchange exchange, Parameters parameters) {
     Watch.Key key = key(exchange, parameters);
-    Features.read(exchange, 1, features -> start(exchange, key.of(features)));
+    Features.read(exchange, 1, key.scope().tags(), features -> start(exchange, key.of(features)));
   }
 
-  private static Watch.Key key(Exchange exchange, Parameters parameters) {
+  private Watch.Key key(Exchange exchange, Parameters parameters) {
     SlidingWindow sliding = SlidingWindow.parse(parameters);
     if (sliding == null) {
       throw HttpError.badRequest("a watch needs a window or a step, as in window=10m&step=5s");
@@ -47,23 +48,24 @@ final class WatchEndpoint {
         exchange.channel.eventLoop(),
         exchange.permit.account(),
         parameters.dataset(),
-        Scope.parse(parameters),
-        sliding);
+        Scope.parse(exchange, service, parameters),
+        sliding,
+        Extras.parse(parameters));
   }
 
   private void start(Exchange exchange, Watch.Key key) {
     exchange.onEnd(() -> leave(key, exchange));
-    AggregateQuery query = key.queryAt(service.now().toEpochMilli());
+    AggregateQuery query = key.queryAt(key.scope(), service.now().toEpochMilli());
     query.claim(exchange);
     exchange.leaseHead();
     shared.watches.admit(exchange);
     exchange.await(
-        query.ask(service, exchange.waitedNanos()),
+        query.ask(service, exchange.lease, exchange.waitedNanos()),
         answer -> {
           exchange.permit.searched(answer);
           exchange.compute(
-              query.textBytes(),
-              () -> query.print(answer),
+              query.workBytes(),
+              () -> query.print(answer, exchange.lease),
               first -> {
                 exchange
                     .channel

@@ -1,23 +1,45 @@
 package io.gridfold.http;
 
+import io.gridfold.breakdown.TileTallies;
+import io.gridfold.breakdown.WindowTallies;
+import io.gridfold.input.Times;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Fold;
 import io.gridfold.reading.Totals;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /**
  * The windows of an aggregate, whose starts ascend. So do their ends, but for local days around a
  * change of the clocks. However they overlap, the store is asked once, for the spans between their
  * bounds, and the spans are then combined.
+ *
+ * @param fold null unless the windows are its slots, within the one range
  */
-record Windows(List<TimeRange> ranges) {
+record Windows(List<TimeRange> ranges, @Nullable Fold fold) {
   static final int LIMIT = 10_000;
+
+  private static final long LEAST_SLOT_MILLIS = 300_000;
+  private static final int MOST_FOLDED_DAYS = 400;
+
+  Windows(List<TimeRange> ranges) {
+    this(ranges, null);
+  }
 
   static Windows parse(Parameters parameters, long nowMillis) {
     TimeRange range = TimeRange.parse(parameters, nowMillis);
     SlidingWindow sliding = SlidingWindow.parse(parameters);
+    if (parameters.get("fold") != null) {
+      return folded(parameters, range, sliding);
+    }
     if (sliding == null) {
       return new Windows(List.of(range));
     }
@@ -26,6 +48,83 @@ record Windows(List<TimeRange> ranges) {
           "a series (window or step) needs both from and to, unless from is relative to now");
     }
     return series(range, sliding);
+  }
+
+  private static Windows folded(
+      Parameters parameters, TimeRange range, @Nullable SlidingWindow sliding) {
+    int days = parameters.oneOf("fold", "1w", "1d").equals("1w") ? 7 : 1;
+    if (sliding == null
+        || parameters.get("window") != null
+        || sliding.stepMillis() < LEAST_SLOT_MILLIS
+        || Times.DAY_MILLIS % sliding.stepMillis() != 0) {
+      throw HttpError.badRequest(
+          "a fold takes no window, and needs a step of 5m or more that divides a day");
+    }
+    if (parameters.get("from") == null || range.toMillis() == Box.FOREVER) {
+      throw HttpError.badRequest("a fold needs both from and to, unless from is relative to now");
+    }
+    ZoneId zone = Objects.requireNonNullElse(QueryTimes.zone(parameters), ZoneOffset.UTC);
+    long mostMillis = MOST_FOLDED_DAYS * Times.DAY_MILLIS;
+    if (range.toMillis()
+        > Math.max(
+            range.fromMillis() + mostMillis,
+            new TimeSpan(mostMillis, zone).shift(range.fromMillis(), 1))) {
+      throw HttpError.badRequest("a fold may span " + MOST_FOLDED_DAYS + " days at most");
+    }
+    return new Windows(
+        List.of(range),
+        Fold.of(days, sliding.stepMillis(), zone, range.fromMillis(), range.toMillis()));
+  }
+
+  int count() {
+    return fold == null ? ranges.size() : fold.slots();
+  }
+
+  /** Writes a window's bounds, or its slot. */
+  void writeLabel(JsonGenerator out, int window) {
+    if (fold == null) {
+      Figures.write(out, ranges.get(window));
+    } else {
+      out.writeStringProperty("slot", fold.name(window));
+    }
+  }
+
+  String csvLabel(int window) {
+    if (fold != null) {
+      return fold.name(window);
+    }
+    TimeRange range = ranges.get(window);
+    return Times.format(range.fromMillis())
+        + ","
+        + (range.toMillis() == Box.FOREVER ? "" : Times.format(range.toMillis()));
+  }
+
+  /** The start and the end of each stretch of time that windows cover. */
+  long[] stretches() {
+    var bounds = new LongArrayList();
+    for (TimeRange range : ranges) {
+      long[] own = range.edges();
+      int last = bounds.size() - 1;
+      if (last > 0 && own[0] <= bounds.getLong(last)) {
+        bounds.setLong(last, Math.max(own[1], bounds.getLong(last)));
+      } else {
+        bounds.addLong(own[0]);
+        bounds.addLong(own[1]);
+      }
+    }
+    return bounds.toLongArray();
+  }
+
+  /** A window's tallies, from those of a place whose spans lie between the {@link #edges}. */
+  WindowTallies tallies(int window, long[] edges, List<TileTallies> tiles, int firstBucket) {
+    if (fold != null) {
+      return new WindowTallies(tiles, firstBucket + window, firstBucket + window + 1);
+    }
+    long[] own = ranges.get(window).edges();
+    return new WindowTallies(
+        tiles,
+        firstBucket + Arrays.binarySearch(edges, own[0]),
+        firstBucket + Arrays.binarySearch(edges, own[1]));
   }
 
   static Windows series(TimeRange range, SlidingWindow sliding) {

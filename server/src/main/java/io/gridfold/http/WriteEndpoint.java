@@ -100,12 +100,25 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
         });
   }
 
+  /** All its rows may have been skipped for names that were declared a moment ago. */
+  private CompletableFuture<Service.Written> storeNothing(WriteRequest write) {
+    return service
+        .datasets()
+        .thenApply(all -> {
+          if (!write.options().tags().equals(service.tags(write.dataset()))) {
+            throw KnownTags.changed();
+          }
+          return new Service.Written(all.cut(), all.cut(), 0);
+        });
+  }
+
   private void store(Exchange exchange, WriteRequest write, Parsed parsed) {
     Rows rows = parsed.rows();
     CompletableFuture<Service.Written> stored =
         rows.size() == 0
-            ? service.datasets().thenApply(all -> new Service.Written(all.cut(), all.cut(), 0))
-            : AdminCutHeader.changesFor(exchange, service).write(write.dataset(), rows);
+            ? storeNothing(write)
+            : AdminCutHeader.changesFor(exchange, service)
+                .write(write.dataset(), write.options().tags(), rows);
     exchange.await(
         stored,
         written -> {

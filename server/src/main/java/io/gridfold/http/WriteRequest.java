@@ -6,6 +6,7 @@ import io.gridfold.api.Service;
 import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
+import io.gridfold.reading.Tags;
 import io.netty.handler.codec.http.HttpHeaderNames;
 
 /** What a write's head says: where its rows go, how to read them, and how to answer. */
@@ -16,9 +17,10 @@ record WriteRequest(String dataset, InputFormat format, InputOptions options, Re
   }
 
   /** A {@code POST} to a dataset's {@code readings}. */
-  static WriteRequest of(Exchange exchange, Parameters parameters) {
+  static WriteRequest of(Exchange exchange, Service service, Parameters parameters) {
     String dataset = parameters.dataset();
-    var options = InputOptions.ofRequest(parameters.values());
+    Tags tags = KnownTags.of(exchange, service, dataset).useFor(parameters.values());
+    var options = InputOptions.ofRequest(parameters.values(), tags);
     InputFormat format = format(exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, ""));
     return new WriteRequest(
         dataset,

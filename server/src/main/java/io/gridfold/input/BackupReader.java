@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import io.gridfold.reading.Tags;
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
 import io.gridfold.reading.RowsCodec;
@@ -34,19 +35,18 @@ public final class BackupReader {
     }
     position = magic.length;
     byte version = read(1)[0];
-    if (version != Backup.FORMAT_VERSION) {
+    if (version != Backup.PLAIN_VERSION && version != Backup.TAGGED_VERSION) {
       throw new BadInputException(
           "the backup has format version "
               + version
-              + ", and this Gridfold reads version "
-              + Backup.FORMAT_VERSION);
+              + ", and this Gridfold reads versions up to " + Backup.TAGGED_VERSION);
     }
     Frame first = frame();
     if (first.kind() != Backup.CATALOG) {
       throw damaged("it does not start with a catalog");
     }
     try {
-      catalog = readCatalog(ByteBuffer.wrap(first.body()));
+      catalog = readCatalog(ByteBuffer.wrap(first.body()), version == Backup.TAGGED_VERSION);
     } catch (BufferUnderflowException e) {
       throw damaged("its catalog ends early");
     }
@@ -86,15 +86,15 @@ public final class BackupReader {
     }
   }
 
-  private static Service.Catalog readCatalog(ByteBuffer body) {
+  private static Service.Catalog readCatalog(ByteBuffer body, boolean tagged) {
     long cut = body.getLong();
     var datasets = new ArrayList<Service.DatasetInfo>();
     for (int left = body.getInt(); left > 0; left--) {
       byte[] name = new byte[Byte.toUnsignedInt(body.get())];
-      body.get(name);
+      body.get(name); long retentionMillis = body.getLong(); long horizonMillis = body.getLong(); byte[] tags = new byte[tagged ? body.getChar() : 0]; body.get(tags);
       datasets.add(
           new Service.DatasetInfo(
-              new String(name, StandardCharsets.UTF_8), body.getLong(), body.getLong()));
+              new String(name, StandardCharsets.UTF_8), retentionMillis, horizonMillis, Tags.parse(new String(tags, StandardCharsets.UTF_8))));
     }
     return new Service.Catalog(cut, List.copyOf(datasets));
   }

@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import io.gridfold.reading.Tags;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -37,14 +38,14 @@ final class ColumnNames {
   /** The way to the key that holds a field. */
   record Path(Field field, KeyPath keys) {}
 
-  static final ColumnNames USUAL = new ColumnNames(Map.of());
+  static final ColumnNames USUAL = new ColumnNames(Map.of(), Tags.NONE);
 
   private final Map<Field, String> given;
   private final Map<String, Match> matches = new HashMap<>();
 
-  private final List<Path> paths;
+  private final List<Path> paths; private final Tags tags;
 
-  private ColumnNames(Map<Field, String> given) {
+  private ColumnNames(Map<Field, String> given, Tags tags) { this.tags = tags;
     this.given = given;
     given.forEach(
         (field, name) -> matches.merge(fold(name), new Match(0, field.bit(), 0), Match::and));
@@ -59,13 +60,15 @@ final class ColumnNames {
             .filter(field -> !isGiven(Field.POSITION) || (field != Field.LAT && field != Field.LON))
             .toList();
     usual.forEach(field -> matches.merge(field.key, new Match(0, field.bit(), 0), Match::and));
-    for (Field field : usual) {
+    for (int tag = 0; tag < tags.list().size(); tag++) { Field field = Field.ofTag(tag);
+if (!isGiven(field)) { matches.merge(fold(tags.list().get(tag).key()), new Match(0, field.bit(), 0), Match::and); } }
+for (Field field : usual) {
       field.aliases.forEach(alias -> matches.putIfAbsent(alias, new Match(0, 0, field.bit())));
     }
   }
 
   /** The names that a write's parameters give. */
-  static ColumnNames of(Map<String, String> parameters) {
+  static ColumnNames of(Map<String, String> parameters, Tags tags) {
     var given = new EnumMap<Field, String>(Field.class);
     for (Field field : Field.ALL) {
       if (parameters.get(field.key) instanceof String name
@@ -73,7 +76,10 @@ final class ColumnNames {
         given.put(field, name);
       }
     }
-    putPair(given, given.getOrDefault(Field.TIME, ""), Field.DATE, Field.CLOCK);
+    parameters.forEach((parameter, name) -> { if (parameter.startsWith(InputOptions.TAG_PREFIX)) {
+ String key = parameter.substring(InputOptions.TAG_PREFIX.length());
+ given.put(Field.ofTag(WhereText.declared(tags, key)), name); } });
+putPair(given, given.getOrDefault(Field.TIME, ""), Field.DATE, Field.CLOCK);
     if (parameters.get("hemispheres") instanceof String pair
         && !pair.equals("none")
         && !putPair(given, pair, Field.NORTH_SOUTH, Field.EAST_WEST)) {
@@ -90,7 +96,7 @@ final class ColumnNames {
         && (given.containsKey(Field.LAT) || given.containsKey(Field.LON))) {
       throw new BadInputException("give position=, or lat= and lon=, not both");
     }
-    return given.isEmpty() ? USUAL : new ColumnNames(given);
+    return given.isEmpty() && tags.isEmpty() ? USUAL : new ColumnNames(given, tags);
   }
 
   /** Says whether the text is two names with a comma between them. */
@@ -108,7 +114,12 @@ final class ColumnNames {
     return given.containsKey(field);
   }
 
-  /** The given names that may be paths. */
+  /** The mask of the fields whose names the options give. */
+int givenFields() { int fields = 0; for (Field field : given.keySet()) { fields |= field.bit(); } return fields; }
+
+private String parameter(Field field) { return field.tag() < 0 ? field.key : InputOptions.TAG_PREFIX + tags.list().get(field.tag()).key(); }
+
+/** The given names that may be paths. */
   List<Path> paths() {
     return paths;
   }
@@ -138,9 +149,7 @@ final class ColumnNames {
   int namedAmong(List<String> cells) {
     int fields = 0;
     for (String cell : cells) {
-      fields |= matchFirst(cell).fields() | USUAL.matchFirst(cell).fields();
-    }
-    return fields;
+      fields |= matchFirst(cell).fields() | USUAL.matchFirst(cell).fields(); } return fields & ~Field.TAGS;
   }
 
   /** Says that nothing holds a field. The noun is "column" or "key". */
@@ -150,19 +159,17 @@ final class ColumnNames {
         + " is named "
         + BadInputException.quote(given.getOrDefault(field, field.key))
         + (field == Field.TIME && isGiven(Field.DATE) ? ", nor does each part name one" : "")
-        + "; name the one that holds it with "
-        + field.key
+        + "; name the one that holds it with " + parameter(field)
         + "=NAME"
         + (field == Field.VALUE ? ", or give constant=1 if there is none" : "");
   }
 
-  static String repeated(Field field, String noun) {
+  String repeated(Field field, String noun) {
     return "two "
         + noun
         + "s could hold the "
         + field.key
-        + "; rename one, or choose with "
-        + field.key
+        + "; rename one, or choose with " + parameter(field)
         + "=NAME";
   }
 

@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import io.gridfold.reading.Tags;
 import io.gridfold.reading.Rows;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -15,15 +16,14 @@ public final class CsvStream {
 
   private final ByteArrayOutputStream held = new ByteArrayOutputStream();
   private final ExportSeal.Writer seal = new ExportSeal.Writer();
-  private boolean started;
+  private final Tags tags; private boolean started;
 
-  public CsvStream() {
-    held.writeBytes(CsvExport.header());
+  public CsvStream(Tags tags) { this.tags = tags; held.writeBytes(CsvExport.header(tags));
   }
 
   /** What to send now, which may be nothing. */
   public byte[] page(Rows rows) {
-    byte[] page = CsvExport.page(seal.next(rows));
+    byte[] page = CsvExport.page(seal.next(rows), tags);
     if (started) {
       if (page.length > 0) {
         System.arraycopy(page, 0, page, 1, page.length - 1);
@@ -41,7 +41,7 @@ public final class CsvStream {
       held.reset();
       held.write('\n');
     }
-    held.writeBytes(CsvExport.page(seal.end()));
+    held.writeBytes(CsvExport.page(seal.end(), tags));
     return held.toByteArray();
   }
 }

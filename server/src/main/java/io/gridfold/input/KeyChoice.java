@@ -39,8 +39,8 @@ final class KeyChoice {
     return tied;
   }
 
-  /** Whether the row has each of these fields, in one key, and no other. */
+  /** Whether the row has each of these fields, in one key, and no other but tags. */
   boolean hasExactly(int fields) {
-    return seen == fields && tied == 0;
+    return (seen & ~Field.TAGS) == fields && tied == 0;
   }
 }

@@ -32,7 +32,7 @@ final class OtherFormats {
   };
 
   /** Its sensors may spell any mark. */
-  private static final Mark EXPORT = new Mark(0, CsvExport.HEADER + "\n", "an export");
+  private static final Mark EXPORT = new Mark(0, CsvExport.HEADER, "an export");
 
   private static final class Mark {
     private final int offset;

@@ -32,7 +32,7 @@ public final class TypedTable {
       throw new BadInputException(options.names.missing(Field.first(layout.missing()), "column"));
     }
     if (layout.repeated() != 0) {
-      throw new BadInputException(ColumnNames.repeated(Field.first(layout.repeated()), "column"));
+      throw new BadInputException(options.names.repeated(Field.first(layout.repeated()), "column"));
     }
     if (options.constantE6 != null && layout.column(Field.VALUE) >= 0) {
       throw new BadInputException(InputOptions.CONSTANT_AND_VALUE);
@@ -76,7 +76,9 @@ public final class TypedTable {
     }
   }
 
-  /** Makes the row bad, for a fault such as "is null". */
+  /** Takes a null, which only a tag may be. */ public void setNull(int column) { if ((fields[column] & ~Field.TAGS) != 0) { fail(column, "is null"); } }
+
+/** Makes the row bad, for a fault such as "is not UTF-8". */
   public void fail(int column, String fault) {
     if (fields[column] != 0) {
       Field field = Field.first(fields[column]);

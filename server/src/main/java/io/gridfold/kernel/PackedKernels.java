@@ -68,7 +68,12 @@ public interface PackedKernels {
    * Marks those of the first rows that are below a limit, and unmarks the rest of their words. The
    * limit is a number that the column can hold.
    */
-  void markBelow(long column, int rows, long limit, long[] marks);
+  default void markBelow(long column, int rows, long limit, long[] marks) {
+    markBelow(column, Packed.widthOf(column), rows, limit, marks);
+  }
+
+  /** The same for the lowest so many bits of each number, which has no fewer. */
+  void markBelow(long column, int bits, int rows, long limit, long[] marks);
 
   /**
    * Gives the first rows of a column of up to 32 bits, plus an origin. Those up to the next

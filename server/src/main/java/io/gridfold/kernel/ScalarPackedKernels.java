@@ -51,11 +51,12 @@ final class ScalarPackedKernels implements PackedKernels {
   }
 
   @Override
-  public void markBelow(long column, int rows, long limit, long[] marks) {
+  public void markBelow(long column, int bits, int rows, long limit, long[] marks) {
+    long mask = Packed.mask(bits);
     for (int first = 0; first < rows; first += Long.SIZE) {
       long word = 0;
       for (int row = first; row < first + Long.SIZE && row < rows; row++) {
-        word |= (Packed.get(column, row) < limit ? 1L : 0) << row;
+        word |= ((Packed.get(column, row) & mask) < limit ? 1L : 0) << row;
       }
       marks[first >>> 6] = word;
     }

@@ -396,15 +396,15 @@ final class VectorPackedKernels implements PackedKernels {
   }
 
   @Override
-  public void markBelow(long column, int rows, long limit, long[] marks) {
+  public void markBelow(long column, int bits, int rows, long limit, long[] marks) {
     int width = Packed.widthOf(column);
     if (width > WIDEST) {
-      SCALAR.markBelow(column, rows, limit, marks);
+      SCALAR.markBelow(column, bits, rows, limit, marks);
       return;
     }
     ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
     IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
-    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
+    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(bits));
     IntVector limits = IntVector.broadcast(INTS, (int) limit);
     long at = Packed.address(column, 0);
     long last = Packed.address(column, (rows - 1) & -LANES);

@@ -1,5 +1,10 @@
 package io.gridfold.node;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
 import io.gridfold.api.Service.DatasetInfo;
@@ -139,12 +144,30 @@ public final class Salvage {
     return new DatasetInfo(
         one.name(),
         forever ? 0 : Math.max(one.retentionMillis(), other.retentionMillis()),
-        Math.min(one.horizonMillis(), other.horizonMillis()));
-  }
+        Math.min(one.horizonMillis(), other.horizonMillis()), joined(one.tags(), other.tags())); }
+
+/** Forks may have declared tags that do not go together, and then the first one's stay. */
+private static Tags joined(Tags first, Tags other) { try { return first.joinedWith(other); } catch (IllegalArgumentException _) { return first; } }
+
+private static Map<String, Tags> tagsOf(Service.Catalog catalog) { return catalog.datasets().stream().collect(Collectors.toMap(DatasetInfo::name, DatasetInfo::tags)); }
+
+/** Gives a fork's rows the codes of the joined tags. */
+private void readFork(ForkSalvage fork, Consumer<Export.Page> pages, Consumer<Loss> losses) {
+ Map<String, Tags> all = tagsOf(catalog());
+ Map<String, Tags> own = tagsOf(fork.catalog());
+ own.entrySet().removeIf(one -> !all.getOrDefault(one.getKey(), Tags.NONE).includes(one.getValue()));
+ var unnamed = new TreeSet<String>();
+ fork.read(page -> {
+   Rows rows = page.rows();
+   Tags known = own.getOrDefault(page.dataset(), Tags.NONE);
+   if (IntStream.range(0, rows.size()).map(rows::tag).anyMatch(code -> code != 0 && !known.has(code))) { unnamed.add(page.dataset()); }
+   pages.accept(new Export.Page(page.dataset(), all.getOrDefault(page.dataset(), Tags.NONE).recoded(rows, known)));
+ }, losses);
+ unnamed.forEach(name -> losses.accept(Loss.uncounted("some readings of " + name + " have tags whose declaration is lost, and are saved without those"))); }
 
   /** Hands over the readings, and each thing that had to be left out. */
   public void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {
-    forks.forEach(fork -> fork.read(pages, losses));
+    forks.forEach(fork -> readFork(fork, pages, losses));
     overruled.forEach(losses);
     setAside.forEach(batch ->
         losses.accept(

@@ -2,8 +2,10 @@ package io.gridfold.query;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
+import io.gridfold.breakdown.TileTallies;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.reading.Breakdown;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Totals;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Totals over some buckets of one dataset. */
 final class AggregateQuestion implements Question {
@@ -23,6 +26,10 @@ final class AggregateQuestion implements Question {
   private final List<Totals> totals = new ArrayList<>(2);
   private final List<PieceShares> pieces = new ArrayList<>(0);
   private final List<NodeId> nodes = new ArrayList<>(2);
+
+  /** Null unless some part has a breakdown. */
+  private final TallyRoom.@Nullable Held tallies;
+
   private long cut;
 
   /** {@code mostShares} bounds a question of many parts. The map bounds any other. */
@@ -30,11 +37,25 @@ final class AggregateQuestion implements Question {
       String dataset,
       List<Buckets> parts,
       int mostShares,
+      TallyRoom room,
       CompletableFuture<Service.Answer> future) {
     this.mostShares = mostShares;
     this.dataset = dataset;
     this.parts = parts;
     this.future = future;
+    tallies = hasBreakdown(parts) ? room.new Held(parts.size()) : null;
+    if (tallies instanceof TallyRoom.Held held) {
+      var _ = future.whenComplete((_, _) -> held.close());
+    }
+  }
+
+  private static boolean hasBreakdown(List<Buckets> parts) {
+    for (Buckets part : parts) {
+      if (part.breakdown() != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
@@ -48,6 +69,9 @@ final class AggregateQuestion implements Question {
     totals.clear();
     pieces.clear();
     nodes.clear();
+    if (tallies != null) {
+      var _ = tallies.take();
+    }
     Dataset found = map.dataset(dataset);
     var shares = new ArrayList<Share>();
     for (int part = 0; part < parts.size(); part++) {
@@ -69,7 +93,12 @@ final class AggregateQuestion implements Question {
 
   @Override
   public void onShare(Share share, NodeId node, long[] packed) {
-    if (totals.get(share.part()).buckets() > 0) {
+    if (tallies != null && parts.get(share.part()).breakdown() instanceof Breakdown asked) {
+      new TileTallies(packed).addTotalsTo(totals.get(share.part()));
+      if (tallies.add(share.part(), asked, packed) instanceof Refusal refusal) {
+        future.completeExceptionally(refusal);
+      }
+    } else if (totals.get(share.part()).buckets() > 0) {
       totals.get(share.part()).addPacked(packed);
     } else {
       pieces.get(share.part()).add(PieceCells.unpack(packed, totals.get(share.part())));
@@ -83,7 +112,9 @@ final class AggregateQuestion implements Question {
   public Set<NodeId> finish(long read) {
     var cells = new ArrayList<List<PieceCells>>(pieces.size());
     pieces.forEach(piece -> cells.add(piece.held()));
-    future.complete(new Service.Answer(cut, totals, cells, nodes.size()));
+    future.complete(
+        new Service.Answer(
+            cut, totals, cells, tallies == null ? List.of() : tallies.take(), nodes.size()));
     return Set.of();
   }
 

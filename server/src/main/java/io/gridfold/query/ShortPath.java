@@ -2,6 +2,7 @@ package io.gridfold.query;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
+import io.gridfold.env.HeapShare;
 import io.gridfold.env.QueryLoops;
 import io.gridfold.ledger.Context;
 import io.gridfold.query.LocalCuts.Ready;
@@ -43,6 +44,7 @@ public final class ShortPath {
   private final Aggregator aggregator;
   private final LoadShedder load;
   private final LocalCuts cuts;
+  private final TallyRoom tallyRoom;
   private final LongConsumer answeredCounter;
 
   /** By loop, the queries whose round may not have begun. */
@@ -51,6 +53,7 @@ public final class ShortPath {
   public ShortPath(Context context, ReadServer replicas, QueryGateway gateway) {
     this.context = context;
     this.gateway = gateway;
+    tallyRoom = new TallyRoom(context.tuning().bytesFor(HeapShare.OPEN_QUERIES));
     loops = context.env().queryLoops();
     aggregator = replicas.aggregator();
     load = aggregator.load(false);
@@ -70,7 +73,9 @@ public final class ShortPath {
     }
     var done = new CompletableFuture<Service.Answer>();
     var query =
-        new Query(new AggregateQuestion(dataset, parts, gateway.mostShares(), done), deadlineNanos);
+        new Query(
+            new AggregateQuestion(dataset, parts, gateway.mostShares(), tallyRoom, done),
+            deadlineNanos);
     if (!large && !load.isWorthPassingOn() && load.admit()) {
       loops.enter(loop -> await(loop, cuts.next(), query));
     } else {

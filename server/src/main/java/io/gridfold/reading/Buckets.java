@@ -10,13 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param selection null if every reading counts. Each of its regions has all the buckets, one
  *     region after another
  * @param asked null unless they are the cells of a piece, whose answer is {@link PieceCells}
+ * @param fold null unless the spans are its slots. Time then has two edges
+ * @param breakdown null if totals are all that is asked for
  */
 public record Buckets(
     int[] lonEdgesE7,
     int[] latEdgesE7,
     long[] timeEdgesMillis,
     @Nullable Selection selection,
-    Piece.@Nullable Asked asked) {
+    Piece.@Nullable Asked asked,
+    @Nullable Fold fold,
+    @Nullable Breakdown breakdown) {
   public Buckets {
     if (lonEdgesE7.length < 2 || latEdgesE7.length < 2 || timeEdgesMillis.length < 2) {
       throw new IllegalArgumentException("each axis needs 2 edges or more");
@@ -32,6 +36,15 @@ public record Buckets(
     this(lonEdgesE7, latEdgesE7, timeEdgesMillis, selection, null);
   }
 
+  public Buckets(
+      int[] lonEdgesE7,
+      int[] latEdgesE7,
+      long[] timeEdgesMillis,
+      @Nullable Selection selection,
+      Piece.@Nullable Asked asked) {
+    this(lonEdgesE7, latEdgesE7, timeEdgesMillis, selection, asked, null, null);
+  }
+
   /** The whole box as one bucket. */
   public static Buckets of(Box box) {
     return new Buckets(
@@ -42,7 +55,18 @@ public record Buckets(
 
   public Buckets selecting(Selection some) {
     return new Buckets(
-        lonEdgesE7, latEdgesE7, timeEdgesMillis, some.selectsAll() ? null : some, asked);
+        lonEdgesE7,
+        latEdgesE7,
+        timeEdgesMillis,
+        some.selectsAll() ? null : some,
+        asked,
+        fold,
+        breakdown);
+  }
+
+  public Buckets with(@Nullable Fold newFold, @Nullable Breakdown newBreakdown) {
+    return new Buckets(
+        lonEdgesE7, latEdgesE7, timeEdgesMillis, selection, asked, newFold, newBreakdown);
   }
 
   public int columns() {
@@ -54,7 +78,7 @@ public record Buckets(
   }
 
   public int spans() {
-    return timeEdgesMillis.length - 1;
+    return fold == null ? timeEdgesMillis.length - 1 : fold.slots();
   }
 
   public int count() {
@@ -73,6 +97,6 @@ public record Buckets(
         latEdgesE7[0],
         latEdgesE7[rows()],
         timeEdgesMillis[0],
-        timeEdgesMillis[spans()]);
+        timeEdgesMillis[timeEdgesMillis.length - 1]);
   }
 }

@@ -18,7 +18,8 @@ public record Rows(
     long[] valueE6,
     int[] sensorOffsets,
     byte[] sensorBytes,
-    char[] tags) {
+    char[] tags)
+    implements SensorNames {
   public static final int MAX_SENSOR_BYTES = 64;
   static final char[] NO_TAGS = {};
   public static final Rows NONE = new RowsBuilder(0).build();
@@ -75,6 +76,17 @@ public record Rows(
 
   public int tag(int row) {
     return tags.length == 0 ? 0 : tags[row];
+  }
+
+  public Rows withTags(char[] others) {
+    return new Rows(size, timeMillis, latE7, lonE7, valueE6, sensorOffsets, sensorBytes, others);
+  }
+
+  /** A row's number is its code. */
+  @Override
+  public int id(int row, byte[] into, int at) {
+    System.arraycopy(sensorBytes, sensorOffsets[row], into, at, sensorLength(row));
+    return sensorLength(row);
   }
 
   public String sensor(int row) {

@@ -68,6 +68,11 @@ public final class RowsBuilder {
     }
   }
 
+  /** Changes a row's tags, also in rows that have been built. */
+  public void retag(int row, int tag) {
+    tags()[row] = (char) tag;
+  }
+
   private char[] tags() {
     if (tags.length == 0) {
       tags = new char[timeMillis.length];

@@ -11,8 +11,11 @@ import java.util.List;
  * @param regions each is answered by itself; with none, the whole box is
  * @param minE6 the least value that counts
  * @param maxE6 the greatest
+ * @param where the tags that count
+ * @param wheresOfRegions for each region, the tags that count there besides; or empty
  */
-public record Selection(List<Region> regions, long minE6, long maxE6) {
+public record Selection(
+    List<Region> regions, long minE6, long maxE6, Where where, List<Where> wheresOfRegions) {
   /** A search keeps a bit for each region. */
   public static final int MAX_REGIONS = Long.SIZE;
 
@@ -23,6 +26,10 @@ public record Selection(List<Region> regions, long minE6, long maxE6) {
       throw new IllegalArgumentException(
           "a selection may have " + MAX_REGIONS + " regions, but has " + regions.size());
     }
+  }
+
+  public Selection(List<Region> regions, long minE6, long maxE6) {
+    this(regions, minE6, maxE6, Where.ALL, List.of());
   }
 
   /** How many answers it gives for each bucket. */
@@ -40,7 +47,15 @@ public record Selection(List<Region> regions, long minE6, long maxE6) {
   }
 
   public Selection in(List<Region> newRegions) {
-    return new Selection(newRegions, minE6, maxE6);
+    return in(newRegions, List.of());
+  }
+
+  public Selection in(List<Region> newRegions, List<Where> theirWheres) {
+    return new Selection(newRegions, minE6, maxE6, where, theirWheres);
+  }
+
+  public Selection tagged(Where newWhere) {
+    return new Selection(regions, minE6, maxE6, newWhere, wheresOfRegions);
   }
 
   /** A box around all the regions, of which there is one at least, for all time. */

@@ -142,6 +142,63 @@ public final class Tags {
     return parse(String.join(",", steps));
   }
 
+  /** Grown by whatever others have. Throws {@link IllegalArgumentException} if that cannot be. */
+  public Tags joinedWith(Tags others) {
+    var joined = new ArrayList<>(list);
+    for (Tag other : others.list) {
+      int index = indexOf(other.key());
+      if (index < 0) {
+        joined.add(other);
+      } else if (other.isAngle() != list.get(index).isAngle()) {
+        throw new IllegalArgumentException(other.key() + " cannot be both an angle and a list");
+      } else {
+        joined.set(
+            index,
+            new Tag(
+                other.key(),
+                Stream.concat(list.get(index).names().stream(), other.names().stream())
+                    .distinct()
+                    .toList()));
+      }
+    }
+    return grownTo(joined);
+  }
+
+  /** Whether these have every tag and name of others. */
+  public boolean includes(Tags others) {
+    return others.list.stream()
+        .allMatch(other ->
+            list.stream()
+                .anyMatch(own ->
+                    own.key().equals(other.key())
+                        && own.isAngle() == other.isAngle()
+                        && own.names().containsAll(other.names())));
+  }
+
+  /**
+   * Gives rows these codes in place of those of others, which these {@link #includes include}.
+   * Lists that even those cannot name become null.
+   */
+  public Rows recoded(Rows rows, Tags others) {
+    char[] codes = new char[Math.min(rows.size(), rows.tags().length)];
+    int[] choices = new int[list.size()];
+    for (int row = 0; row < codes.length; row++) {
+      int code =
+          rows.tag(row) >>> ANGLE_BITS < others.combinations()
+              ? rows.tag(row)
+              : rows.tag(row) & ANGLE_MASK;
+      for (int tag = 0; tag < others.list.size(); tag++) {
+        Tag other = others.list.get(tag);
+        int own = indexOf(other.key());
+        int choice = others.choice(code, tag);
+        choices[own] =
+            other.isAngle() ? choice : 1 + list.get(own).names().indexOf(other.text(choice));
+      }
+      codes[row] = (char) code(choices);
+    }
+    return rows.withTags(codes);
+  }
+
   private static boolean continues(Tag later, Tag earlier) {
     return later.key().equals(earlier.key())
         && later.isAngle() == earlier.isAngle()
@@ -189,13 +246,19 @@ public final class Tags {
 
   /** Whether some choices have this code. */
   public boolean has(int code) {
-    return code >>> ANGLE_BITS < combinations() && (code & ANGLE_MASK) <= Tag.DEGREES;
+    return code >>> ANGLE_BITS < combinations()
+        && (code & ANGLE_MASK) <= (list.stream().anyMatch(Tag::isAngle) ? Tag.DEGREES : Tag.NULL);
   }
 
   public int choice(int code, int tag) {
     return weights[tag] == 0
         ? code & ANGLE_MASK
         : mixedOfCombination[code >>> ANGLE_BITS] / weights[tag] % list.get(tag).choices();
+  }
+
+  /** A code's choice for a tag as it is written, which for null is nothing. */
+  public String textOf(int code, int tag) {
+    return list.get(tag).text(choice(code, tag));
   }
 
   /** Orders codes by each tag in turn, with null last. A later declaration keeps that order. */

@@ -144,8 +144,11 @@ public final class Totals {
   }
 
   public BigInteger sumE6(int bucket) {
-    long high = sumHigh(bucket);
-    long low = sumLow(bucket);
+    return sum(sumHigh(bucket), sumLow(bucket));
+  }
+
+  /** The two's complement number {@code high:low}. */
+  public static BigInteger sum(long high, long low) {
     return high == low >> 63
         ? BigInteger.valueOf(low)
         : new BigInteger(ByteBuffer.allocate(16).putLong(high).putLong(low).array());

@@ -1,5 +1,6 @@
 package io.gridfold.store;
 
+import io.gridfold.breakdown.BreakdownVisitor;
 import io.gridfold.cell.Part;
 import io.gridfold.cell.Search;
 import io.gridfold.cell.Tail;
@@ -9,6 +10,7 @@ import io.gridfold.hot.HotVersion;
 import io.gridfold.piece.NumberedRows;
 import io.gridfold.piece.TilePieces;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Breakdown;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Piece;
 import io.gridfold.reading.Scan;
@@ -90,6 +92,15 @@ record Version(
   public long[] packed(Box clip, Buckets buckets) {
     if (buckets.asked() instanceof Piece.Asked asked) {
       return pieces.answer(this, clip, buckets, asked);
+    }
+    if (buckets.breakdown() instanceof Breakdown asked) {
+      var visitor = new BreakdownVisitor(buckets.count(), asked);
+      Walk walk = Walk.of(clip, buckets, visitor);
+      long[] bounds = asked.stretchesMillis();
+      for (int at = 0; at < bounds.length; at += 2) {
+        offer(walk.during(bounds[at], bounds[at + 1]));
+      }
+      return visitor.pack();
     }
     var totals = new Totals(buckets.count());
     aggregate(clip, buckets, totals);

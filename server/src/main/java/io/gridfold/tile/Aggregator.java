@@ -1,5 +1,6 @@
 package io.gridfold.tile;
 
+import io.gridfold.breakdown.BreakdownVisitor;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.OutdatedException;
@@ -7,6 +8,7 @@ import io.gridfold.env.QueryLoops;
 import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
+import io.gridfold.reading.Breakdown;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
 import io.gridfold.tile.TileMessage.Outcome;
@@ -42,6 +44,7 @@ public final class Aggregator {
   private final LoadShedder small;
   private final LoadShedder large;
   private final RegionRoom regions;
+  private final long mostTallyWords;
   private final SearchSamples samples;
   private final LongConsumer timer;
   private final LongConsumer turnedAwayCounter;
@@ -58,6 +61,7 @@ public final class Aggregator {
     small = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.small(cores, memoryBytes));
     large = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.large(cores));
     regions = new RegionRoom(memoryBytes);
+    mostTallyWords = memoryBytes / 4 / cores / BreakdownVisitor.HEAP_BYTES_A_WORD;
     samples = new SearchSamples(context);
     timer =
         context.timer(
@@ -113,6 +117,9 @@ public final class Aggregator {
   public Result compute(Pinned pinned, List<Buckets> parts) {
     long startedAtNanos = context.nowNanos();
     Buckets buckets = parts.get(pinned.share().part());
+    if (buckets.breakdown() instanceof Breakdown asked) {
+      buckets = buckets.with(buckets.fold(), asked.within(mostTallyWords));
+    }
     samples.note(pinned.share(), parts);
     long[] packed;
     try {

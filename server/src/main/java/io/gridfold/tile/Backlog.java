@@ -35,10 +35,12 @@ final class Backlog {
    * What one cut adds to the tile, or a piece of that.
    *
    * @param ends whether it is the last of its cut
+   * @param pieces if over 1, the slices are the whole cut's, and only one piece of their rows is
+   *     meant
    */
-  record Step(long cut, long seenAtNanos, List<Slice> slices, boolean ends) {
+  record Step(long cut, long seenAtNanos, List<Slice> slices, boolean ends, int piece, int pieces) {
     long bytes() {
-      return slices.stream().mapToLong(Slice::bytes).sum();
+      return bytesOf(slices) / pieces;
     }
   }
 
@@ -47,6 +49,13 @@ final class Backlog {
   private final LinkedHashMap<ChunkKey, Need> needs = new LinkedHashMap<>();
   private final LinkedHashMap<ChunkKey, Early> early = new LinkedHashMap<>();
   private long heldBytes;
+
+  /** How many pieces of the first cut have been taken, while its slices stay. */
+  private int takenPieces;
+
+  private static long bytesOf(List<Slice> slices) {
+    return slices.stream().mapToLong(Slice::bytes).sum();
+  }
 
   void add(long cut, ChunkRef chunk, long nowNanos) {
     var need = new Need(cut, chunk, nowNanos);
@@ -133,29 +142,39 @@ final class Backlog {
 
   /**
    * Removes the first cuts that have all their slices, up to about {@code maxBytes}. A cut of more
-   * than {@code pieceBytes} comes in pieces of about that size, as its slices arrive.
+   * than {@code pieceBytes} comes in pieces of about that size, as its slices arrive. If all its
+   * rows must be compared, it waits for all of them.
    */
-  List<Step> take(long maxBytes, long pieceBytes) {
+  List<Step> take(long maxBytes, long pieceBytes, boolean compared) {
     var steps = new ArrayList<Step>();
     long bytes = 0;
-    for (Step step; bytes < maxBytes && (step = takeFirst(pieceBytes)) != null; steps.add(step)) {
+    for (Step step;
+        bytes < maxBytes && (step = takeFirst(pieceBytes, compared)) != null;
+        steps.add(step)) {
       bytes += step.bytes();
     }
-    heldBytes -= bytes;
+
     return steps;
   }
 
   /** Whether {@link #take} would give anything. */
-  boolean isReady(long pieceBytes) {
-    return !firstSlices(pieceBytes).isEmpty();
+  boolean isReady(long pieceBytes, boolean compared) {
+    return !firstSlices(compared ? Long.MAX_VALUE : pieceBytes).isEmpty();
   }
 
-  private @Nullable Step takeFirst(long pieceBytes) {
+  private @Nullable Step takeFirst(long pieceBytes, boolean compared) {
     Need first = first();
-    List<Slice> slices = firstSlices(pieceBytes);
+    List<Slice> slices = firstSlices(compared ? Long.MAX_VALUE : pieceBytes);
     if (first == null || slices.isEmpty()) {
       return null;
     }
+    long bytes = bytesOf(slices);
+    int pieces = compared ? (int) (bytes / pieceBytes) + 1 : 1;
+    if (takenPieces < pieces - 1) {
+      return new Step(first.cut, first.seenAtNanos, slices, false, takenPieces++, pieces);
+    }
+    takenPieces = 0;
+    heldBytes -= bytes;
     for (Slice taken : slices) {
       Need need = needs.firstEntry().getValue();
       Slice whole = Objects.requireNonNull(need.slice);
@@ -166,7 +185,7 @@ final class Backlog {
       }
     }
     boolean ends = !(first() instanceof Need next && next.cut == first.cut);
-    return new Step(first.cut, first.seenAtNanos, slices, ends);
+    return new Step(first.cut, first.seenAtNanos, slices, ends, pieces - 1, pieces);
   }
 
   /** The first cut's slices, or their first parts up to about a size; none while one is lacking. */

@@ -1,16 +1,20 @@
 package io.gridfold.tile;
 
+import io.gridfold.cell.LowestTags;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
+import io.gridfold.intake.Chunk;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.CutLog;
 import io.gridfold.ledger.Gaps;
+import io.gridfold.ledger.Tile;
 import io.gridfold.merge.Slice;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
+import io.gridfold.reading.Tags;
 import io.gridfold.store.TileStore;
 import io.gridfold.store.TileVersion;
 import java.util.ArrayList;
@@ -69,6 +73,8 @@ final class Follower {
   /** As they were when it began. It ends with the next loss that is accepted for its tile. */
   private final Gaps gaps;
 
+  private Tags knownTags = Tags.NONE;
+  private long tagsCut;
   private Backlog.@Nullable Step applying;
   private @Nullable Runnable onStopped;
   private boolean caughtUp;
@@ -244,12 +250,22 @@ final class Follower {
 
   /** Whether it will free some of its slices without being given another. */
   boolean canGoOn() {
-    return applying != null || backlog.isReady(pieceBytes());
+    return applying != null || backlog.isReady(pieceBytes(), !tags().isEmpty());
   }
 
   /** A large cut's spills make nothing durable, so a checkpoint must come before the next cut. */
   boolean awaitsCheckpoint() {
     return !partway && store.hasSpilled();
+  }
+
+  /** The dataset's, which are no older than any cut that is listed. */
+  private Tags tags() {
+    long commandCut = context.map().header().commandCut();
+    if (commandCut != tagsCut && context.map().tile(tile) instanceof Tile own) {
+      tagsCut = commandCut;
+      knownTags = Tags.parse(context.map().datasetOf(own).tags());
+    }
+    return knownTags;
   }
 
   /** Decoded and in tails, a piece takes about five times its size. */
@@ -310,7 +326,9 @@ final class Follower {
       return;
     }
     int listed = backlog.size();
-    List<Backlog.Step> steps = backlog.take(context.tuning().pageBytes() / 4, pieceBytes());
+    Tags tags = tags();
+    List<Backlog.Step> steps =
+        backlog.take(context.tuning().pageBytes() / 4, pieceBytes(), !tags.isEmpty());
     if (!steps.isEmpty()) {
       host.backlogRoom.add(backlog.size() - listed);
       listMore();
@@ -319,14 +337,14 @@ final class Follower {
       spareBytes = store.spareBytes(addingBytes / LEAST_BYTES_A_ROW);
       host.adding().accept(this);
       if (!hasCaughtUp()) {
-        context.loop().offload(context.env().catchUp(), () -> write(steps), this::onWritten);
+        context.loop().offload(context.env().catchUp(), () -> write(steps, tags), this::onWritten);
         return;
       }
       host.bundler()
           .offload(
               addingBytes,
               () -> {
-                Result result = write(steps);
+                Result result = write(steps, tags);
                 return () -> onWritten(result);
               });
     }
@@ -349,15 +367,33 @@ final class Follower {
     }
   }
 
-  private Result write(List<Backlog.Step> steps) {
+  /** The store keeps the first of equal rows, so that one must have the cut's lowest tags. */
+  private List<Rows> decode(Backlog.Step step, Tags tags) {
+    var parts = new ArrayList<byte[]>();
+    step.slices().forEach(slice -> parts.addAll(slice.parts()));
+    if (tags.isEmpty()) {
+      var batches = new ArrayList<Rows>(1);
+      RowsCodec.decode(parts, store.batchRows(), batches::add);
+      return batches;
+    }
+    int rows = parts.stream().mapToInt(RowsCodec::count).sum();
+    var lowest = new LowestTags(tags, step.piece(), step.pieces(), rows);
+    RowsCodec.decode(
+        parts,
+        Chunk.PART_ROWS,
+        some -> {
+          Turn.giveWay();
+          lowest.add(some);
+        });
+    return lowest.batches(store.batchRows());
+  }
+
+  private Result write(List<Backlog.Step> steps, Tags tags) {
     var applied = new ArrayList<Applied>(steps.size());
     try {
       for (Backlog.Step step : steps) {
         Turn.giveWay();
-        var parts = new ArrayList<byte[]>();
-        step.slices().forEach(slice -> parts.addAll(slice.parts()));
-        var batches = new ArrayList<Rows>(1);
-        RowsCodec.decode(parts, store.batchRows(), batches::add);
+        List<Rows> batches = decode(step, tags);
         int rows = batches.stream().mapToInt(Rows::size).sum();
         if (step.ends()) {
           applied.add(new Applied(step, rows, store.add(step.cut(), batches)));

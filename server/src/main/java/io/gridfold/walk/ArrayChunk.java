@@ -39,6 +39,27 @@ public abstract class ArrayChunk extends RowChunk {
     }
   }
 
+  /** The rows' tags, which stand as the other columns do; empty if all are 0. */
+  protected abstract char[] tags();
+
+  protected final int start() {
+    return start;
+  }
+
+  @Override
+  protected final void markTagsBelow(int bits, int limit, long[] marks) {
+    char[] tags = tags();
+    if (tags.length == 0) {
+      Marks.setFirst(rows(), rows(), marks);
+      return;
+    }
+    int[] fields = ChunkScan.get().tags;
+    for (int row = 0, rows = rows(); row < rows; row++) {
+      fields[row] = tags[start + row] & ~(-1 << bits);
+    }
+    Kernels.rows().markBelow(fields, 0, rows(), limit, marks);
+  }
+
   private long[] longs(int column) {
     return switch (column) {
       case Column.TIME -> timesMillis;

@@ -17,6 +17,9 @@ final class ChunkScan {
 
   final long[] lowEnough = Marks.create();
 
+  /** For {@link ArrayChunk#markTagsBelow}. */
+  final int[] tags = new int[RowChunk.MOST_ROWS + ArrayChunk.SPARE_ROWS];
+
   private final long[] matching = Marks.create();
   private final long[] held = Marks.create();
   private final Points points = new Points(RowChunk.MOST_ROWS);
@@ -38,7 +41,7 @@ final class ChunkScan {
     return buffers[column];
   }
 
-  RowChunk gather(Rows rows, int[] listed, int count) {
+  ListedRows gather(Rows rows, int[] listed, int count) {
     return listedRows.gather(rows, listed, count);
   }
 
@@ -53,9 +56,10 @@ final class ChunkScan {
       return;
     }
     division.begin();
+    walk.visitor().beginChunk();
     for (long rest = chunk.open; rest != 0; rest &= rest - 1) {
       int place = Long.numberOfTrailingZeros(rest);
-      if ((chunk.crossing >>> place & 1) == 0) {
+      if (((chunk.crossing | walk.filter().conditioned) >>> place & 1) == 0) {
         division.hand(walk, chunk, matching, place);
       } else if (Marks.any(heldBy(walk.filter(), place, chunk, walk.place()), chunk.rows())) {
         division.hand(walk, chunk, held, place);
@@ -71,7 +75,10 @@ final class ChunkScan {
       return 0;
     }
     begin(filter, chunk);
-    long[] marks = chunk.crossing == 0 ? matching : heldBy(filter, 0, chunk, chunk.extent());
+    long[] marks =
+        (chunk.crossing | filter.conditioned) == 0
+            ? matching
+            : heldBy(filter, 0, chunk, chunk.extent());
     int kept = 0;
     for (int row = 0; row < count; row++) {
       listed[kept] = listed[row];
@@ -88,11 +95,14 @@ final class ChunkScan {
     }
   }
 
-  /** The matching rows that a region holds. They all lie within a box. */
+  /** The matching rows that count in a place. They all lie within a box. */
   private long[] heldBy(RowFilter filter, int place, RowChunk chunk, Extent box) {
     Turn.giveWay();
     Marks.copy(matching, chunk.rows(), held);
-    filter.keepInPlace(place, chunk.extent().intersect(box), pointsOf(chunk), held);
+    if ((chunk.crossing >>> place & 1) != 0) {
+      filter.keepInPlace(place, chunk.extent().intersect(box), pointsOf(chunk), held);
+    }
+    filter.keepMatchingIn(place, chunk, held);
     return held;
   }
 

@@ -7,9 +7,15 @@ public final class Column {
   public static final int TIME = 2;
   public static final int VALUE = 3;
 
+  /** These two have no bounds, and are read by methods of their own. */
+  public static final int TAGS = 4;
+
+  public static final int SENSOR = 5;
+
   /** Buckets divide the first so many. */
   static final int AXES = 3;
 
+  /** The first so many are numbers. */
   static final int COUNT = 4;
 
   private Column() {}

@@ -1,5 +1,6 @@
 package io.gridfold.walk;
 
+import io.gridfold.reading.SensorNames;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Points;
 
@@ -62,6 +63,12 @@ public abstract class RowChunk extends Cell {
    */
   protected abstract void markBelow(int column, long limit, long[] marks);
 
+  /** The same for the lowest so many bits of their tags, and any limit above 0. */
+  protected abstract void markTagsBelow(int bits, int limit, long[] marks);
+
+  /** Gives each row's sensor as a code, and returns what names those. */
+  public abstract SensorNames readSensors(int[] codes);
+
   /** Each row's field. The array is valid until the thread next reads this column of a chunk. */
   public abstract long[] read(int column);
 
@@ -71,7 +78,7 @@ public abstract class RowChunk extends Cell {
   public abstract void addMarked(long[] marks, Totals totals, int bucket);
 
   /** Adds the value of each marked row to the bucket at its own offset from a first. */
-  protected void addEach(long[] marks, Totals totals, int firstBucket, int[] ofRows) {
+  public void addEach(long[] marks, Totals totals, int firstBucket, int[] ofRows) {
     long[] valuesE6 = read(Column.VALUE);
     for (int word = 0; word < Marks.words(rows); word++) {
       for (long rest = marks[word]; rest != 0; rest &= rest - 1) {

@@ -2,11 +2,13 @@ package io.gridfold.walk;
 
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.Where;
 import io.gridfold.region.Digest;
 import io.gridfold.region.Extent;
 import io.gridfold.region.Overlap;
 import io.gridfold.region.Points;
 import io.gridfold.region.Region;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,13 +18,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Judges cells and rows for a question, and gives the key under which any cache keeps what it has
  * found. A row must meet all its conditions, and then counts in each of its places: each region, or
- * with no regions one place that covers everything. Any thread may use it.
+ * with no regions one place that covers everything. A region may have a condition of its own as
+ * well. Any thread may use it.
  */
 public final class RowFilter {
   public static final RowFilter NONE = new RowFilter(List.of(), List.of());
 
   private final Region[] regions;
   private final Condition[] conditions;
+
+  /** By place, and empty if none has one. */
+  private final @Nullable Condition[] ownConditions;
+
+  /** The places that have one, as a mask. No cell is taken whole for them. */
+  final long conditioned;
+
   private final int conditionColumns;
   private final RowFilter anywhere;
 
@@ -30,12 +40,27 @@ public final class RowFilter {
   private @Nullable Digest key;
 
   public RowFilter(List<Region> regions, List<Condition> conditions) {
+    this(regions, conditions, List.of());
+  }
+
+  private RowFilter(List<Region> regions, List<Condition> conditions, List<Where> wheresOfRegions) {
     this.regions = regions.toArray(Region[]::new);
     this.conditions = conditions.toArray(Condition[]::new);
     int columns = 0;
     for (Condition condition : conditions) {
       columns |= condition.columns();
     }
+    ownConditions = new Condition[wheresOfRegions.size()];
+    long places = 0;
+    for (int place = 0; place < ownConditions.length; place++) {
+      if (!wheresOfRegions.get(place).equals(Where.ALL)) {
+        var own = new TagCondition(wheresOfRegions.get(place));
+        ownConditions[place] = own;
+        columns |= own.columns();
+        places |= 1L << place;
+      }
+    }
+    conditioned = places;
     conditionColumns = columns;
     anywhere = regions.isEmpty() ? this : new RowFilter(List.of(), conditions);
   }
@@ -44,9 +69,21 @@ public final class RowFilter {
   public static RowFilter of(@Nullable Selection selection) {
     return switch (selection) {
       case null -> NONE;
-      case Selection(List<Region> regions, long minE6, long maxE6) -> {
+      case Selection(
+              List<Region> regions,
+              long minE6,
+              long maxE6,
+              Where where,
+              List<Where> wheresOfRegions) -> {
         var values = new ValueRange(minE6, maxE6);
-        yield new RowFilter(regions, values.equals(ValueRange.ALL) ? List.of() : List.of(values));
+        var conditions = new ArrayList<Condition>(2);
+        if (!values.equals(ValueRange.ALL)) {
+          conditions.add(values);
+        }
+        if (!where.equals(Where.ALL)) {
+          conditions.add(new TagCondition(where));
+        }
+        yield new RowFilter(regions, conditions, wheresOfRegions);
       }
     };
   }
@@ -130,6 +167,27 @@ public final class RowFilter {
     }
   }
 
+  /** Unmarks the rows that fail a place's own condition. */
+  void keepMatchingIn(int place, RowChunk chunk, long[] marks) {
+    if (ownCondition(place) instanceof Condition own && Marks.any(marks, chunk.rows())) {
+      own.keep(chunk, marks);
+    }
+  }
+
+  private @Nullable Condition ownCondition(int place) {
+    return conditioned == 0 ? null : ownConditions[place];
+  }
+
+  private Digest digestOf(int place) {
+    Digest region = regions[place].digest();
+    return ownCondition(place) instanceof Condition own
+        ? Digest.of(
+            LongStream.concat(
+                    LongStream.of(region.high(), region.low()), LongStream.of(own.words()))
+                .toArray())
+        : region;
+  }
+
   /** Unmarks the rows outside a region. The marked ones all lie within some bounds. */
   void keepInPlace(int place, Extent bounds, Points points, long[] marks) {
     regions[place].keep(bounds, points, marks);
@@ -154,8 +212,9 @@ public final class RowFilter {
     Digest known = key;
     if (known == null) {
       LongStream.Builder words = LongStream.builder().add(regions.length);
-      for (Region region : regions) {
-        words.add(region.digest().high()).add(region.digest().low());
+      for (int place = 0; place < regions.length; place++) {
+        Digest digest = digestOf(place);
+        words.add(digest.high()).add(digest.low());
       }
       for (Condition condition : conditions) {
         long[] own = condition.words();
@@ -177,8 +236,7 @@ public final class RowFilter {
     }
     Digest shared = Digest.of(lons, lats, anywhere.key().high(), anywhere.key().low());
     var keys = new Digest[places()];
-    Arrays.setAll(
-        keys, place -> regions.length == 0 ? shared : shared.with(regions[place].digest()));
+    Arrays.setAll(keys, place -> regions.length == 0 ? shared : shared.with(digestOf(place)));
     return keys;
   }
 

@@ -18,6 +18,9 @@ public interface Visitor {
     return false;
   }
 
+  /** Hears that what it has read of a chunk, for all that chunk's buckets, no longer holds. */
+  default void beginChunk() {}
+
   /** Takes the marked rows, of which there is one at least, into one bucket. */
   void takeMarked(RowChunk chunk, long[] marks, int bucket);
 

@@ -6,10 +6,13 @@ import static io.gridfold.walk.Column.TIME;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Fold;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.SensorNames;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Digest;
 import io.gridfold.region.Extent;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +55,9 @@ public final class Walk {
 
   /** Gives the same rows to a visitor. */
   public static Walk of(Box clip, Buckets buckets, Visitor visitor) {
+    if (buckets.fold() instanceof Fold fold) {
+      return FoldingVisitor.walk(clip, buckets, fold, visitor);
+    }
     Box box = clip.intersect(buckets.bounds());
     // No reading is before 0, and differences between later times do not overflow.
     box = box.during(Math.max(0, box.fromMillis()), Math.max(0, box.untilMillis()));
@@ -171,7 +177,9 @@ public final class Walk {
   }
 
   private void offerWhole(Cell cell) {
-    for (long rest = cell.open ^ cell.crossing; rest != 0; rest &= rest - 1) {
+    for (long rest = (cell.open ^ cell.crossing) & ~filter.conditioned;
+        rest != 0;
+        rest &= rest - 1) {
       int bucket = firstBucket(Long.numberOfTrailingZeros(rest), cell);
       if (cell.matches
           ? visitor.takeWhole(cell, bucket)
@@ -216,7 +224,7 @@ public final class Walk {
   public int columnsOf(Cell cell) {
     return visitor.columns()
         | cell.divided
-        | (cell.matches ? 0 : filter.conditionColumns())
+        | (cell.matches && filter.conditioned == 0 ? 0 : filter.conditionColumns())
         | (cell.crossing == 0 ? 0 : PLACE_COLUMNS);
   }
 
@@ -231,13 +239,35 @@ public final class Walk {
    * counts the work.
    */
   public void scan(Rows rows, int[] listed, int count) {
-    if (count > 0) {
-      RowChunk chunk = scan.gather(rows, listed, count);
-      long places = places();
-      if (enter(chunk, places, places)) {
-        scan.scan(this, chunk);
+    scan(rows, listed, count, row -> row, rows);
+  }
+
+  /** The same for rows whose sensors are codes. */
+  public void scan(
+      Rows rows, int[] listed, int count, IntUnaryOperator codeOfRow, SensorNames names) {
+    if (count == 0) {
+      return;
+    }
+    ListedRows chunk = scan.gather(rows, listed, count);
+    long places = places();
+    if (!enter(chunk, places, places)) {
+      return;
+    }
+    if (readsSensors()) {
+      chunk.names = names;
+      for (int row = 0; row < count; row++) {
+        chunk.sensors[row] = codeOfRow.applyAsInt(listed[row]);
       }
     }
+    try {
+      scan.scan(this, chunk);
+    } finally {
+      chunk.names = null;
+    }
+  }
+
+  public boolean readsSensors() {
+    return Column.has(visitor.columns(), Column.SENSOR);
   }
 
   /** See {@link Visitor#addWork}. */

@@ -43,6 +43,8 @@ class OpenApiTest {
       pieces|level=24&pieces=0_0&window=10m&format=packed|
       watch||
       setRetention||{"retention":"30d"}
+      declareTags||{"heading":"angle","class":["car"]}
+      tags||
       datasets||
       status||
       mayStop||

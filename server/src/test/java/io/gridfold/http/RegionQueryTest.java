@@ -232,7 +232,8 @@ class RegionQueryTest {
       }
       try {
         var features =
-            new GeoJsonRegions(1, new MemoryBudget(1 << 20).new Lease(new Client(null, null, null)))
+            new GeoJsonRegions(
+                    1, null, new MemoryBudget(1 << 20).new Lease(new Client(null, null, null)))
                 .read(body.toString().replace('\'', '"').getBytes(UTF_8));
         features.forEach(one -> one.region().overlap(one.region().bounds()));
       } catch (HttpError refusal) {

@@ -41,6 +41,8 @@ class RightsTest {
       GET /metrics read
       PUT /v1/datasets/{name} admin
       PUT /v1/datasets/{name}/retention admin
+      PUT /v1/datasets/{name}/tags admin
+      GET /v1/datasets/{name}/tags any
       DELETE /v1/datasets/{name} admin
       POST /v1/nodes/{name}/drain admin
       DELETE /v1/nodes/{name}/drain admin
@@ -87,7 +89,7 @@ class RightsTest {
     NEEDS.forEach((operation, needed) -> {
       for (String right : RIGHTS) {
         int status = status(operation, "Bearer " + right + PAD);
-        boolean allowed = List.of(right, OPEN).contains(needed) || right.equals("admin");
+        boolean allowed = List.of(right, OPEN, "any").contains(needed) || right.equals("admin");
         assertEquals(allowed, status != 403, right + ": " + operation);
         assertNotEquals(401, status, right + ": " + operation);
       }

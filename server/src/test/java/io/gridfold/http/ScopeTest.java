@@ -71,6 +71,9 @@ class ScopeTest {
           new Call("GET /v1/datasets/{name}/watch", "step=1h&polygon=" + RING, ""),
           new Call("POST /v1/datasets/{name}/watch", "step=1h", FEATURES));
 
+  /** It is about a dataset, but about no place. */
+  private static final Call TAGS = new Call("GET /v1/datasets/{name}/tags", "", "");
+
   /** The other routes that a narrowed token may use, each with a query that works. */
   private static final Map<String, String> HARMLESS =
       Map.of(
@@ -137,6 +140,13 @@ class ScopeTest {
   }
 
   @Test
+  void aNarrowedTokenSeesOnlyTheTagsOfItsOwnDatasets() throws IOException {
+    assertEquals(200, status(TAGS, "speed", "13"));
+    assertEquals(403, status(TAGS, "rival", "13"));
+    assertEquals(403, status(TAGS, "missing", "13"));
+  }
+
+  @Test
   void aNarrowedTokenIsAlwaysHeldToTheClock() {
     String csv = TestNode.HEADER + "a,2099-01-01T00:00:00Z,52.5,13.4,1\n";
     String[] headers = as("city");
@@ -150,6 +160,7 @@ class ScopeTest {
   void everyRouteThatTakesANarrowedTokenIsTriedHere() {
     var tried = new TreeSet<>(HARMLESS.keySet());
     CALLS.forEach(call -> tried.add(call.route));
+    tried.add(TAGS.route);
     assertEquals(
         routes.stream()
             .filter(Route::takesNarrowed)

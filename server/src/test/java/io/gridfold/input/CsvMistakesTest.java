@@ -6,6 +6,7 @@ import static io.gridfold.input.Inputs.read;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -238,6 +239,6 @@ class CsvMistakesTest {
     var rows = new RowsBuilder(1).add("\ufeffa", Inputs.NOW, 1, 2, 3).build();
     assertEquals(
         Inputs.show(rows),
-        read(CSV, HEAD + new String(CsvExport.page(rows), StandardCharsets.UTF_8)));
+        read(CSV, HEAD + new String(CsvExport.page(rows, Tags.NONE), StandardCharsets.UTF_8)));
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import de.siegmar.fastcsv.reader.CsvReader;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
 import java.io.ByteArrayInputStream;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -33,7 +34,8 @@ final class InputBenchmark {
   private record Feed(String name, InputFormat format, String options, String whole, String row) {
     String print(Rows rows) {
       var printed = new StringJoiner(whole.contains("[") ? "," : "\n");
-      String[] lines = new String(CsvExport.page(rows), UTF_8).lines().toArray(String[]::new);
+      String[] lines =
+          new String(CsvExport.page(rows, Tags.NONE), UTF_8).lines().toArray(String[]::new);
       for (int at = 0; at < lines.length; at++) {
         printed.add(
             row.formatted((Object[]) (lines[at] + "," + rows.timeMillis()[at]).split(",", -1)));
@@ -115,7 +117,8 @@ final class InputBenchmark {
           each(
               rows,
               some ->
-                  new String(CsvExport.header(), UTF_8) + new String(CsvExport.page(some), UTF_8));
+                  new String(CsvExport.header(Tags.NONE), UTF_8)
+                      + new String(CsvExport.page(some, Tags.NONE), UTF_8));
       byte[][] lines = each(rows, some -> json(some, "\n"));
       byte[][] arrays = each(rows, some -> "[" + json(some, ",") + "]");
       time("csv", size, body -> parse(InputFormat.CSV, csv[body]));
@@ -132,7 +135,7 @@ final class InputBenchmark {
             size,
             body -> Input.parse(feed.format, options, bodies[body], Inputs.NOW).rows().size());
       }
-      time("csv export", size, body -> CsvExport.page(rows[body]).length);
+      time("csv export", size, body -> CsvExport.page(rows[body], Tags.NONE).length);
     }
   }
 
@@ -196,7 +199,7 @@ final class InputBenchmark {
    */
   private static final class ByteScanner {
     private final byte[] body;
-    private int at = CsvExport.header().length;
+    private int at = CsvExport.header(Tags.NONE).length;
 
     ByteScanner(byte[] body) {
       this.body = body;
@@ -258,7 +261,8 @@ final class InputBenchmark {
   }
 
   private static String json(Rows rows, String separator) {
-    String[] objects = new String(CsvExport.page(rows), UTF_8).lines().toArray(String[]::new);
+    String[] objects =
+        new String(CsvExport.page(rows, Tags.NONE), UTF_8).lines().toArray(String[]::new);
     Arrays.setAll(
         objects,
         row ->

@@ -14,6 +14,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
@@ -52,7 +53,8 @@ class OtherToolsTest {
   @ValueSource(strings = {"\0a", "\u001aa", "3.52094E+14", "3,52094E+14", "a,b,c,d,e\nf"})
   void anOddSensorThatIsStoredComesBackFromAnExport(String sensor) {
     var rows = new RowsBuilder(1).add(sensor, 0, 0, 0, 0).build();
-    String export = HEAD + "\n" + new String(CsvExport.page(rows), StandardCharsets.UTF_8);
+    String export =
+        HEAD + "\n" + new String(CsvExport.page(rows, Tags.NONE), StandardCharsets.UTF_8);
     assertEquals(show(rows), read(CSV, export));
   }
 

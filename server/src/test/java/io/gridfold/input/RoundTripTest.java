@@ -10,6 +10,7 @@ import io.gridfold.api.Service;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.RowsCodec;
+import io.gridfold.reading.Tags;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -38,7 +39,7 @@ class RoundTripTest {
 
   @Property(tries = 2000)
   void exportThenWriteIsTheIdentity(@ForAll("rows") Rows rows) {
-    byte[] csv = join(CsvExport.header(), CsvExport.page(rows));
+    byte[] csv = join(CsvExport.header(Tags.NONE), CsvExport.page(rows, Tags.NONE));
     assertEquals(show(rows), show(Inputs.parse(InputFormat.CSV, csv).rows()));
   }
 
@@ -57,7 +58,7 @@ class RoundTripTest {
   void anExportHoldsNoFormula() {
     assertEquals(
         "'=a,1970-01-01T00:00:00.005Z,-0.0000001,0.0000002,1.234\n",
-        new String(CsvExport.page(ONE), UTF_8));
+        new String(CsvExport.page(ONE, Tags.NONE), UTF_8));
   }
 
   @Property(tries = 300)
@@ -148,7 +149,7 @@ class RoundTripTest {
       assertTrue(e.getMessage().chars().noneMatch(Character::isISOControl), e.getMessage());
       return;
     }
-    byte[] again = join(CsvExport.header(), CsvExport.page(rows));
+    byte[] again = join(CsvExport.header(Tags.NONE), CsvExport.page(rows, Tags.NONE));
     assertEquals(show(rows), show(Inputs.parse(InputFormat.CSV, again).rows()));
   }
 

@@ -51,7 +51,9 @@ class BacklogTest {
   }
 
   private List<String> takePieces() {
-    return backlog.take(1_000, 20).stream().map(step -> step.bytes() + " " + step.ends()).toList();
+    return backlog.take(1_000, 20, false).stream()
+        .map(step -> step.bytes() + " " + step.ends())
+        .toList();
   }
 
   @Test
@@ -74,7 +76,7 @@ class BacklogTest {
   }
 
   private List<String> take(long bytes) {
-    return backlog.take(bytes, 1_000).stream()
+    return backlog.take(bytes, 1_000, false).stream()
         .map(step ->
             "cut "
                 + step.cut()

@@ -4,6 +4,7 @@ import io.gridfold.cli.parquet.ParquetInput;
 import io.gridfold.client.Download;
 import io.gridfold.client.Gridfold;
 import io.gridfold.input.ExportSeal;
+import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -42,20 +43,25 @@ public final class ExportCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster;
 
   private long cut;
+  private Tags tags = Tags.NONE;
 
   @Override
   public Integer call() throws IOException {
     ExportFormat format = ExportFormat.choose(output, askedFormat);
     FileTime checked = Saver.wouldReplace(output) ? Files.getLastModifiedTime(output) : null;
+    Gridfold client = cluster.connect();
+    if (!overwrite && checked != null) {
+      tags = DeclaredTags.of(client, selection.query().dataset());
+    }
     boolean doubtful = !overwrite && checked != null && mayHoldEdits();
     // It may also be saved while the export runs.
     Saver.Keeper keepsOld =
         () -> doubtful || (!overwrite && !Files.getLastModifiedTime(output).equals(checked));
-    Gridfold client = cluster.connect();
+
     Saver.Copy copy =
         Saver.isStream(output) && format.needsBreakMark()
-            ? (in, out) -> stream(format, in, out)
-            : (in, out) -> copy(format, in, out);
+            ? (in, out) -> stream(client, format, in, out)
+            : (in, out) -> copy(client, format, in, out);
     Saver.save(() -> client.export(selection.query()), output, copy, keepsOld);
     if (!Saver.isStream(output)) {
       FileStamp.putIfSmall(output);
@@ -74,8 +80,8 @@ public final class ExportCommand implements Callable<Integer> {
     if (ParquetInput.isExportIn(output)) {
       return false;
     }
-    var seal = new ExportSeal.Check();
-    if (!ExportText.isExport(output, seal::add)) {
+    ExportSeal.Check seal = sealOfExport();
+    if (seal == null) {
       throw new IOException(
           output + " exists, and is not an export. Give another name, or --overwrite");
     }
@@ -87,10 +93,22 @@ public final class ExportCommand implements Callable<Integer> {
     return !seal.isUnchanged() || (seal.mayMissChange() && !FileStamp.showsUnchanged(output));
   }
 
-  private void stream(ExportFormat format, Download in, OutputStream out) throws IOException {
+  /** Null if the file is no export. An earlier one has the first few of the dataset's tags. */
+  private ExportSeal.@Nullable Check sealOfExport() throws IOException {
+    for (int count = tags.list().size(); count >= 0; count--) {
+      var seal = new ExportSeal.Check();
+      if (ExportText.isExport(output, Tags.of(tags.list().subList(0, count)), seal::add)) {
+        return seal;
+      }
+    }
+    return null;
+  }
+
+  private void stream(Gridfold client, ExportFormat format, Download in, OutputStream out)
+      throws IOException {
     var unfinished = new UnfinishedOutput(out);
     try {
-      copy(format, in, unfinished);
+      copy(client, format, in, unfinished);
     } catch (IOException | RuntimeException e) {
       unfinished.breakOff();
       throw e;
@@ -98,12 +116,17 @@ public final class ExportCommand implements Callable<Integer> {
     unfinished.finish();
   }
 
-  private void copy(ExportFormat format, Download in, OutputStream out) throws IOException {
+  private void copy(Gridfold client, ExportFormat format, Download in, OutputStream out)
+      throws IOException {
     cut = in.cut();
+    if (format
+        != ExportFormat.CSV) { // Asked after the export has begun, so that they have all its names.
+      tags = DeclaredTags.of(client, selection.query().dataset());
+    }
     if (format == ExportFormat.PARQUET) {
-      ExportText.writeParquet(in, cut, out);
+      ExportText.writeParquet(tags, in, cut, out);
     } else {
-      ExportText.write(format, in, out);
+      ExportText.write(format, tags, in, out);
     }
   }
 }

@@ -10,14 +10,17 @@ import io.gridfold.input.InputOptions;
 import io.gridfold.input.StoredReadings;
 import io.gridfold.input.Times;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -32,11 +35,11 @@ final class ExportText {
     void take(Rows rows) throws IOException;
   }
 
-  private record Source(InputFormat format, InputStream in, Consumer<Rows> listener) {
+  private record Source(InputFormat format, Tags tags, InputStream in, Consumer<Rows> listener) {
     void forEachPage(PageSink sink) throws IOException {
       Input.stream(
           format,
-          InputOptions.DEFAULTS.forStoredReadings(),
+          InputOptions.of(Map.of(), tags).forStoredReadings(),
           in,
           () -> StoredReadings.CLOCK_MILLIS,
           PAGE_ROWS,
@@ -54,29 +57,31 @@ final class ExportText {
   private ExportText() {}
 
   /** Converts a node's export. */
-  static void write(ExportFormat format, InputStream csv, OutputStream out) throws IOException {
+  static void write(ExportFormat format, Tags tags, InputStream csv, OutputStream out)
+      throws IOException {
     if (format == ExportFormat.CSV) {
       csv.transferTo(out);
     } else {
-      print(format, new Source(InputFormat.CSV, csv, _ -> {}), out);
+      print(format, new Source(InputFormat.CSV, tags, csv, _ -> {}), out);
     }
   }
 
   /** Converts a node's export of that cut. */
-  static void writeParquet(InputStream csv, long cut, OutputStream out) throws IOException {
-    try (var parquet = new ParquetOutput(out, cut)) {
-      new Source(InputFormat.CSV, csv, _ -> {}).forEachPage(parquet::write);
+  static void writeParquet(Tags tags, InputStream csv, long cut, OutputStream out)
+      throws IOException {
+    try (var parquet = new ParquetOutput(out, cut, tags)) {
+      new Source(InputFormat.CSV, tags, csv, _ -> {}).forEachPage(parquet::write);
       parquet.finish();
     }
   }
 
   /** Whether a file is just what an export of its readings would be, and so holds nothing else. */
   static boolean isExport(Path file) throws IOException {
-    return isExport(file, _ -> {});
+    return isExport(file, Tags.NONE, _ -> {});
   }
 
-  /** The same, and tells of its readings. */
-  static boolean isExport(Path file, Consumer<Rows> listener) throws IOException {
+  /** The same for one with these tags, and tells of its readings. */
+  static boolean isExport(Path file, Tags tags, Consumer<Rows> listener) throws IOException {
     var sources = new Sources(List.of(file));
     try (BufferedInputStream in = sources.open(file);
         BufferedInputStream again = sources.open(file)) {
@@ -85,14 +90,15 @@ final class ExportText {
       if (TableExport.starts(head)) {
         print(
             ExportFormat.TABLE,
-            new Source(InputFormat.NDJSON, new TableExport(in), listener),
+            new Source(InputFormat.NDJSON, tags, new TableExport(in), listener),
             same);
       } else {
         switch (head.length == 0 ? 0 : head[0]) {
-          case '[' -> print(ExportFormat.JSON, new Source(InputFormat.JSON, in, listener), same);
+          case '[' ->
+              print(ExportFormat.JSON, new Source(InputFormat.JSON, tags, in, listener), same);
           case '{', '\n' ->
-              print(ExportFormat.NDJSON, new Source(InputFormat.NDJSON, in, listener), same);
-          default -> print(ExportFormat.CSV, new Source(InputFormat.CSV, in, listener), same);
+              print(ExportFormat.NDJSON, new Source(InputFormat.NDJSON, tags, in, listener), same);
+          default -> print(ExportFormat.CSV, new Source(InputFormat.CSV, tags, in, listener), same);
         }
       }
       return again.read() < 0;
@@ -105,8 +111,8 @@ final class ExportText {
       throws IOException {
     switch (format) {
       case CSV -> {
-        out.write(CsvExport.header());
-        source.forEachPage(rows -> out.write(CsvExport.page(rows)));
+        out.write(CsvExport.header(source.tags));
+        source.forEachPage(rows -> out.write(CsvExport.page(rows, source.tags)));
       }
       case PARQUET -> throw new IllegalArgumentException("Parquet is no text");
       case TABLE -> table(source, out);
@@ -115,10 +121,17 @@ final class ExportText {
   }
 
   private static void table(Source source, OutputStream out) throws IOException {
-    var table = new Table(List.of("sensor", "time", "lat", "lon", "value"), 2);
+    var header = new ArrayList<>(List.of("sensor", "time", "lat", "lon", "value"));
+    source.tags.list().forEach(tag -> header.add(tag.key()));
+    var table = new Table(header, 2);
     source.forEachPage(rows -> {
       for (int row = 0; row < rows.size(); row++) {
-        table.add(cells(TableExport.cell(rows.sensor(row)), rows, row));
+        var cells = new ArrayList<>(cells(TableExport.cell(rows.sensor(row)), rows, row));
+        for (int tag = 0; tag < source.tags.list().size(); tag++) {
+          String text = source.tags.textOf(rows.tag(row), tag);
+          cells.add(text.isEmpty() ? "null" : text);
+        }
+        table.add(cells);
       }
       table.print(out);
     });
@@ -137,10 +150,26 @@ final class ExportText {
             .writeStringProperty("time", cells.get(1));
         json.writeName("lat").writeNumber(cells.get(2));
         json.writeName("lon").writeNumber(cells.get(3));
-        json.writeName("value").writeNumber(cells.get(4)).writeEndObject();
+        json.writeName("value").writeNumber(cells.get(4));
+        writeTags(json, source.tags, rows.tag(row));
+        json.writeEndObject();
       }
     });
     json.writeRaw(array ? "]\n" : "\n").flush();
+  }
+
+  private static void writeTags(JsonGenerator json, Tags tags, int code) {
+    for (int tag = 0; tag < tags.list().size(); tag++) {
+      String text = tags.textOf(code, tag);
+      json.writeName(tags.list().get(tag).key());
+      if (text.isEmpty()) {
+        json.writeNull();
+      } else if (tags.list().get(tag).isAngle()) {
+        json.writeNumber(text);
+      } else {
+        json.writeString(text);
+      }
+    }
   }
 
   private static List<String> cells(String sensor, Rows rows, int row) {

@@ -8,6 +8,7 @@ import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
 import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class ImportCommand implements Callable<Integer> {
   private static final int FILES_AT_ONCE = 4;
+  private static final Duration RETRY_FOR = Duration.ofMinutes(10);
 
   private interface Sink {
     void accept(Rows rows, boolean stored);
@@ -101,9 +103,11 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    InputOptions options = reading.toInputOptions(dataset, onError);
+    reading.check(onError);
     var sources = new Sources(files);
     if (dryRun) {
+      Tags tags = reading.namesTags() ? DeclaredTags.of(cluster.connect(), dataset) : Tags.NONE;
+      InputOptions options = reading.toInputOptions(dataset, onError, tags);
       var rows = new AtomicLong();
       String read =
           load(sources, options, (batch, _) -> rows.addAndGet(batch.size()), () -> {}, rows::get);
@@ -111,7 +115,9 @@ public final class ImportCommand implements Callable<Integer> {
       System.out.println("Checked " + read + skippedNote());
       return 0;
     }
-    try (var uploader = Uploader.connect(cluster, parallel, Duration.ofMinutes(10))) {
+    try (var uploader = Uploader.connect(cluster, parallel, RETRY_FOR)) {
+      Tags tags = DeclaredTags.await(uploader.cluster(), dataset, RETRY_FOR);
+      InputOptions options = reading.toInputOptions(dataset, onError, tags);
       try {
         String sent =
             load(
@@ -119,7 +125,7 @@ public final class ImportCommand implements Callable<Integer> {
                 options,
                 (rows, stored) ->
                     uploader.send(
-                        dataset, rows, stored ? StoredReadings.CSV_TYPE : Uploader.CSV_TYPE),
+                        dataset, tags, rows, stored ? StoredReadings.CSV_TYPE : Uploader.CSV_TYPE),
                 uploader::await,
                 uploader::acknowledgedRows);
         requireGoodRows(uploader.acknowledgedRows());

@@ -3,16 +3,20 @@ package io.gridfold.cli.data;
 import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** Repacks a backup's pages into full batches for an {@link Uploader}. One thread uses it. */
 final class Packer {
   private final Uploader uploader;
   private final UnaryOperator<String> idOfDataset;
+  private final Map<String, Tags> tags;
   private String dataset = "";
   private RowsBuilder batch = new RowsBuilder(0);
 
-  Packer(Uploader uploader, UnaryOperator<String> idOfDataset) {
+  Packer(Uploader uploader, UnaryOperator<String> idOfDataset, Map<String, Tags> tags) {
+    this.tags = tags;
     this.idOfDataset = idOfDataset;
     this.uploader = uploader;
   }
@@ -37,7 +41,11 @@ final class Packer {
   }
 
   private void send() {
-    uploader.send(dataset, batch.build(), StoredReadings.restoredInto(idOfDataset.apply(dataset)));
+    uploader.send(
+        dataset,
+        tags.getOrDefault(dataset, Tags.NONE),
+        batch.build(),
+        StoredReadings.restoredInto(idOfDataset.apply(dataset)));
     batch = new RowsBuilder(batch.size());
   }
 }

@@ -48,6 +48,21 @@ public final class QueryCommand implements Callable<Integer> {
   @Option(names = "--step", paramLabel = "SPAN", description = "How far apart they start.")
   private @Nullable String step;
 
+  @Option(
+      names = "--fold",
+      paramLabel = "SPAN",
+      description = "1w or 1d: a typical week or day, in slots of one --step.")
+  private @Nullable String fold;
+
+  @Option(
+      names = "--with",
+      paramLabel = "sensors",
+      description = "Add the number of sensors, and the median of their averages.")
+  private @Nullable String with;
+
+  @Option(names = "--percentiles", paramLabel = "LIST", description = "Add these, as in 50,85.")
+  private @Nullable String percentiles;
+
   @Option(names = "--cols", paramLabel = "N", description = "A grid of this many columns.")
   private @Nullable String cols;
 
@@ -68,6 +83,8 @@ public final class QueryCommand implements Callable<Integer> {
         SelectionOptions.with(
             SelectionOptions.with(selection.query(), "window", window), "step", step);
     query = SelectionOptions.with(SelectionOptions.with(query, "cols", cols), "rows", rows);
+    query = SelectionOptions.with(SelectionOptions.with(query, "fold", fold), "with", with);
+    query = SelectionOptions.with(query, "percentiles", percentiles);
     if (format == Format.GEOJSON) {
       if (regions == null && !grid) {
         throw new IllegalArgumentException("--format geojson needs --regions, --cols or --rows");
@@ -97,8 +114,11 @@ public final class QueryCommand implements Callable<Integer> {
       return;
     }
     JsonNode answer = EXACT_JSON.readTree(reply);
-    List<String> header = List.of("from", "to", "count", "sum", "avg", "min", "max");
-    var table = new Table(Stream.concat(Stream.of("region"), header.stream()).toList(), 3);
+    List<String> header = header(answer.path("regions").path(0).path("windows"), false);
+    var table =
+        new Table(
+            Stream.concat(Stream.of("region"), header.stream()).toList(),
+            1 + header.indexOf("count"));
     for (JsonNode region : answer.path("regions")) {
       String id = region.path("id").asString();
       for (JsonNode line : region.path("windows")) {
@@ -112,9 +132,9 @@ public final class QueryCommand implements Callable<Integer> {
   private void print(Query query, boolean grid) throws IOException {
     JsonNode answer =
         cluster.connect().request("GET", query.path(grid ? "grid" : "aggregate"), null);
-    List<String> header =
-        List.of(grid ? "col" : "from", grid ? "row" : "to", "count", "sum", "avg", "min", "max");
+
     JsonNode lines = answer.path(grid ? "cells" : "windows");
+    List<String> header = header(lines, grid);
     switch (format) {
       case JSON, GEOJSON -> System.out.println(answer);
       case CSV -> {
@@ -124,12 +144,18 @@ public final class QueryCommand implements Callable<Integer> {
         System.out.print(text);
       }
       case TABLE -> {
-        var table = new Table(header, grid ? 0 : 2);
+        var table = new Table(header, grid ? 0 : header.indexOf("count"));
         lines.forEach(line -> table.add(cells(line, header, "-")));
         table.print(System.out);
         System.out.println("at cut " + answer.path("cut"));
       }
     }
+  }
+
+  private static List<String> header(JsonNode lines, boolean grid) {
+    return lines.isEmpty()
+        ? List.of(grid ? "col" : "from", grid ? "row" : "to", "count", "sum", "avg", "min", "max")
+        : List.copyOf(lines.get(0).propertyNames());
   }
 
   private static List<String> cells(JsonNode line, List<String> header, String none) {

@@ -2,7 +2,9 @@ package io.gridfold.cli.data;
 
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.InputOptions;
+import io.gridfold.reading.Tags;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -111,9 +113,36 @@ public final class ReadOptions {
       description = "exact takes times and sensors such as 1.7E+12; check (the default) does not.")
   private @Nullable String exponents;
 
-  public InputOptions toInputOptions(String dataset, String onError) {
+  @Option(
+      names = "--tag",
+      paramLabel = "TAG=NAME",
+      description = "The column or key of one of the dataset's tags, as in heading=bearing.")
+  private Map<String, String> tagColumns = new HashMap<>();
+
+  @Option(
+      names = "--unknown",
+      paramLabel = "TEXT",
+      description = "What the input has for a tag that is not known, such as -1.")
+  private @Nullable String unknown;
+
+  boolean namesTags() {
+    return !tagColumns.isEmpty() || unknown != null;
+  }
+
+  /** Fails at an option that is wrong whatever tags the dataset has. */
+  public void check(String onError) {
+    var _ = toInputOptions("", onError, Tags.NONE, Map.of());
+  }
+
+  public InputOptions toInputOptions(String dataset, String onError, Tags tags) {
+    return toInputOptions(dataset, onError, tags, tagColumns);
+  }
+
+  private InputOptions toInputOptions(
+      String dataset, String onError, Tags tags, Map<String, String> columnsOfTags) {
     var parameters = new HashMap<String, String>();
     parameters.put("on_error", onError);
+    columnsOfTags.forEach((tag, name) -> parameters.put(InputOptions.TAG_PREFIX + tag, name));
     for (String name : InputOptions.PARAMETERS) {
       OptionSpec option = spec.findOption(flag(name));
       if (option != null && option.getValue() instanceof String given) {
@@ -121,7 +150,7 @@ public final class ReadOptions {
       }
     }
     try {
-      return InputOptions.of(parameters).forDataset(dataset);
+      return InputOptions.of(parameters, tags).forDataset(dataset);
     } catch (BadInputException e) {
       throw new ParameterException(spec.commandLine(), withFlags(e.reason()), e);
     }
@@ -129,7 +158,9 @@ public final class ReadOptions {
 
   /** Spells the parameters that a message suggests as this command takes them. */
   public static String withFlags(String message) {
-    return PARAMETER.matcher(message).replaceAll(found -> flag(found.group(1)) + "=");
+    return PARAMETER
+        .matcher(message.replace(" with " + InputOptions.TAG_PREFIX, " with --tag "))
+        .replaceAll(found -> flag(found.group(1)) + "=");
   }
 
   public static String passedOver(long lines) {

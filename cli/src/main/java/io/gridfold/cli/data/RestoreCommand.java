@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,8 +26,6 @@ import picocli.CommandLine.Parameters;
     description = "Load a backup into a cluster of any size.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class RestoreCommand implements Callable<Integer> {
-  private static final int ATTEMPTS = 60;
-  private static final Duration PAUSE = Duration.ofSeconds(1);
 
   @Parameters(paramLabel = "FILE", description = "What 'gridfold backup' wrote.")
   private Path file;
@@ -72,13 +69,16 @@ public final class RestoreCommand implements Callable<Integer> {
         // A dataset may have been deleted during the check, or a feed may have created one.
         Listing checked = list(client);
         checked.requireSame(plan.merged(), before);
+        plan.requireTagsFit(dataset -> persist(() -> DeclaredTags.of(client, dataset)));
         var missing = plan.toCreate(checked.retentions().keySet());
         persist(() -> client.request("POST", plan.notice, null));
         missing.forEach((dataset, retention) -> create(client, dataset, retention));
         Listing made = list(client);
         made.requireSame(plan.datasets(), checked);
         requireRetentions(missing, made);
-        var packer = new Packer(uploader, made::id);
+        plan.tags.forEach(
+            (dataset, tags) -> persist(() -> DeclaredTags.add(client, dataset, tags)));
+        var packer = new Packer(uploader, made::id, plan.tags);
         try (var in = source.open(file)) {
           new BackupReader(in).forEachPage(page -> packer.add(page.dataset(), page.rows()));
         }
@@ -148,15 +148,6 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private static <T> T persist(Supplier<T> step) {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return step.get();
-      } catch (GridfoldException e) {
-        if (!e.isTransient() || attempt == ATTEMPTS) {
-          throw e;
-        }
-      }
-      LockSupport.parkNanos(PAUSE.toNanos());
-    }
+    return Persistence.within(Duration.ofMinutes(1), step);
   }
 }

@@ -3,12 +3,14 @@ package io.gridfold.cli.data;
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.reading.Tags;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Which retention each dataset has after a restore, and how many of the backup's readings are too
@@ -33,6 +35,10 @@ final class RestorePlan {
   final String notice;
 
   private final Map<String, Target> targets = new LinkedHashMap<>();
+
+  /** Those of the backup's datasets that have any. */
+  final Map<String, Tags> tags = new LinkedHashMap<>();
+
   private final boolean merges;
   private final long nowMillis;
 
@@ -46,6 +52,9 @@ final class RestorePlan {
     this.merges = merges;
     this.nowMillis = nowMillis;
     for (Service.DatasetInfo dataset : catalog.datasets()) {
+      if (!dataset.tags().isEmpty()) {
+        tags.put(dataset.name(), dataset.tags());
+      }
       var saved = new Retention(dataset.retentionMillis());
       Retention retention =
           existing.getOrDefault(dataset.name(), setsRetention ? saved : Retention.FOREVER);
@@ -70,6 +79,18 @@ final class RestorePlan {
         target.tooOld += page.rows().timeMillis()[row] < horizonMillis ? 1 : 0;
       }
     }
+  }
+
+  /** Fails unless each dataset can have the backup's tags beside its own. */
+  void requireTagsFit(Function<String, Tags> own) {
+    tags.forEach((name, saved) -> {
+      try {
+        var _ = own.apply(name).joinedWith(saved);
+      } catch (IllegalArgumentException e) {
+        throw new IllegalStateException(
+            "the backup's tags do not fit those that " + name + " has: " + e.getMessage(), e);
+      }
+    });
   }
 
   /** Fails as the restore would, if every reading is too old. */

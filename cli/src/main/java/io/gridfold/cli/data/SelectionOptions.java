@@ -32,6 +32,12 @@ final class SelectionOptions {
   private @Nullable String maxValue;
 
   @Option(
+      names = "--where",
+      paramLabel = "TAGS",
+      description = "Only these, as in class:car|truck,heading:315..45.")
+  private @Nullable String where;
+
+  @Option(
       names = "--from",
       paramLabel = "TIME",
       description = "RFC 3339, epoch milliseconds, or such as now-10m. Default: 1970.")
@@ -48,7 +54,8 @@ final class SelectionOptions {
 
   Query query() {
     Query times = with(with(with(Query.of(dataset), "from", from), "to", to), "tz", tz);
-    Query values = with(with(times, "min_value", minValue), "max_value", maxValue);
+    Query values =
+        with(with(with(times, "min_value", minValue), "max_value", maxValue), "where", where);
     return with(with(with(values, "bbox", bbox), "polygon", polygon), "circle", circle);
   }
 

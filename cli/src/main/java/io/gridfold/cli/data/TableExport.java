@@ -7,6 +7,7 @@ import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,10 +17,12 @@ import java.util.regex.Pattern;
  */
 final class TableExport extends InputStream {
   private static final int MAX_LINE_BYTES = 1024;
-  private static final Pattern HEADER = Pattern.compile("sensor +time +lat +lon +value\r?\n");
+  private static final String TAGS = "((?: ++[-.\\w]++)*+)\r?\n";
+  private static final Pattern HEADER = Pattern.compile("sensor +time +lat +lon +value" + TAGS);
   private static final Pattern ROW =
       Pattern.compile(
-          "(?s)(.*?[^ ]) ++([-0-9]{10}T[:.0-9]{12}Z) ++([-.0-9]++) ++([-.0-9]++) ++([-.0-9]++)\r?\n");
+          "(?s)(.*?[^ ]) ++([-0-9]{10}T[:.0-9]{12}Z) ++([-.0-9]++) ++([-.0-9]++) ++([-.0-9]++)"
+              + TAGS);
   private static final Pattern UNCLEAR_SENSOR = Pattern.compile("^[\" ]| \\z|[\\p{Cc}\\p{Cf}]");
   private static final Pattern ESCAPED = Pattern.compile("[\"\\\\\\p{Cc}\\p{Cf}]");
   private static final Pattern ESCAPE = Pattern.compile("\\\\u([0-9a-f]{4})");
@@ -28,6 +31,7 @@ final class TableExport extends InputStream {
   private final byte[] line = new byte[MAX_LINE_BYTES];
   private InputStream converted = InputStream.nullInputStream();
   private long lines;
+  private List<String> tags = List.of();
 
   TableExport(BufferedInputStream in) {
     this.in = in;
@@ -93,16 +97,31 @@ final class TableExport extends InputStream {
   }
 
   private String json(String text) throws IOException {
-    if (text.isBlank() || HEADER.matcher(text).matches()) {
+    Matcher header = HEADER.matcher(text);
+    if (header.matches()) {
+      tags = words(header.group(1));
+    }
+    if (text.isBlank() || header.hasMatch()) {
       return "\n";
     }
     Matcher row = ROW.matcher(text);
-    if (!row.matches()) {
+    if (!row.matches() || words(row.group(6)).size() != tags.size()) {
       throw new IOException(
           "line %d is no whole row of a table that 'gridfold export' wrote".formatted(lines));
     }
     String sensor = quoted(sensor(row.group(1)));
-    return "{\"sensor\":%s,\"time\":\"%s\",\"lat\":%s,\"lon\":%s,\"value\":%s}\n"
-        .formatted(sensor, row.group(2), row.group(3), row.group(4), row.group(5));
+    var tagged = new StringBuilder();
+    List<String> cells = words(row.group(6));
+    for (int tag = 0; tag < tags.size(); tag++) {
+      if (!cells.get(tag).equals("null")) {
+        tagged.append(",\"%s\":\"%s\"".formatted(tags.get(tag), cells.get(tag)));
+      }
+    }
+    return "{\"sensor\":%s,\"time\":\"%s\",\"lat\":%s,\"lon\":%s,\"value\":%s%s}\n"
+        .formatted(sensor, row.group(2), row.group(3), row.group(4), row.group(5), tagged);
+  }
+
+  private static List<String> words(String text) {
+    return text.isEmpty() ? List.of() : List.of(text.strip().split(" +", -1));
   }
 }

@@ -6,6 +6,7 @@ import io.gridfold.client.WriteResult;
 import io.gridfold.input.CsvExport;
 import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -59,10 +60,10 @@ public final class Uploader implements AutoCloseable {
    *
    * @param type {@link #CSV_TYPE}, or one of {@link StoredReadings}
    */
-  void send(String dataset, Rows rows, String type) {
+  void send(String dataset, Tags tags, Rows rows, String type) {
     if (rows.size() > 0) {
       sent = true;
-      pipeline.submit(() -> write(dataset, rows, type));
+      pipeline.submit(() -> write(dataset, body(rows, tags), type));
     }
   }
 
@@ -109,14 +110,14 @@ public final class Uploader implements AutoCloseable {
   }
 
   /** The rows as CSV, below a header. */
-  public static byte[] body(Rows rows) {
-    byte[] header = CsvExport.header();
-    byte[] page = CsvExport.page(rows);
+  public static byte[] body(Rows rows, Tags tags) {
+    byte[] header = CsvExport.header(tags);
+    byte[] page = CsvExport.page(rows, tags);
     return ByteBuffer.allocate(header.length + page.length).put(header).put(page).array();
   }
 
-  private void write(String dataset, Rows rows, String type) {
-    WriteResult result = cluster.write(dataset, type, body(rows), Map.of());
+  private void write(String dataset, byte[] body, String type) {
+    WriteResult result = cluster.write(dataset, type, body, Map.of());
     acknowledged.addAndGet(result.accepted());
     expired.addAndGet(result.expired());
     cut.accumulateAndGet(result.cut(), Math::max);

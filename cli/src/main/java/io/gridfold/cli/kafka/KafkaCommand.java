@@ -1,10 +1,12 @@
 package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.ClusterOptions;
+import io.gridfold.cli.data.DeclaredTags;
 import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.cli.data.Uploader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
@@ -70,19 +72,23 @@ final class KafkaCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var records = new RecordReader(reading.toInputOptions(dataset, "skip"));
+    reading.check("skip");
+    Duration forever = ChronoUnit.FOREVER.getDuration();
     Properties properties = properties();
     var deadLetters =
         new DeadLetters(
             deadLetterFile == null
                 ? Path.of("gridfold-" + dataset + ".rejected.ndjson")
                 : deadLetterFile);
-    try (var uploader =
-            Uploader.connect(cluster, Uploader.IN_FLIGHT, ChronoUnit.FOREVER.getDuration());
+    try (var uploader = Uploader.connect(cluster, Uploader.IN_FLIGHT, forever);
         var writer = new RecordWriter(uploader.cluster(), dataset)) {
       var badRatio = new BadRecordRatio(keepGoing);
-      var sink = new RecordSink(writer, records, deadLetters, badRatio);
       Optional<String> clusterId = uploader.cluster().clusterId();
+      var records =
+          new CurrentReader(() ->
+              reading.toInputOptions(
+                  dataset, "skip", DeclaredTags.await(uploader.cluster(), dataset, forever)));
+      var sink = new RecordSink(writer, records, deadLetters, badRatio);
       String name = properties.getProperty("group.id", Group.byDefault(dataset, clusterId).name());
       new KafkaIngest(properties, new Group(name.strip(), dataset, clusterId), sink, badRatio)
           .run(topics, exitAtEnd, deadLetters.folder());

@@ -7,6 +7,7 @@ import io.gridfold.input.Parsed;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 
@@ -23,7 +24,7 @@ final class RecordSink {
   private record Read(ConsumerRecord<byte[], byte[]> record, Parsed parsed) {}
 
   private final RecordWriter writer;
-  private final RecordReader reader;
+  private final Supplier<RecordReader> readers;
   private final DeadLetters deadLetters;
   private final BadRecordRatio badRatio;
   private final List<Read> read = new ArrayList<>();
@@ -37,15 +38,23 @@ final class RecordSink {
   private long badRecordsAtReport;
 
   RecordSink(
-      RecordWriter writer, RecordReader reader, DeadLetters deadLetters, BadRecordRatio badRatio) {
+      RecordWriter writer,
+      Supplier<RecordReader> readers,
+      DeadLetters deadLetters,
+      BadRecordRatio badRatio) {
     this.writer = writer;
-    this.reader = reader;
+    this.readers = readers;
     this.deadLetters = deadLetters;
     this.badRatio = badRatio;
   }
 
   /** Starts to store the records. */
   void add(ConsumerRecords<byte[], byte[]> polled) {
+    if (polled.isEmpty()) {
+      return;
+    }
+    RecordReader reader = readers.get();
+    writer.useTags(reader.options().tags());
     long nowMillis = System.currentTimeMillis();
     for (ConsumerRecord<byte[], byte[]> record : polled) {
       records++;

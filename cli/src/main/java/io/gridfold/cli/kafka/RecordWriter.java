@@ -7,6 +7,7 @@ import io.gridfold.client.GridfoldException;
 import io.gridfold.client.WriteResult;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -50,10 +51,19 @@ final class RecordWriter implements AutoCloseable {
   private RowsBuilder batch = new RowsBuilder(0);
   private Outcome outcome = new Outcome();
   private int sentRows;
+  private Tags tags = Tags.NONE;
 
   RecordWriter(Gridfold cluster, String dataset) {
     this.cluster = cluster;
     this.dataset = dataset;
+  }
+
+  /** Says what the next rows' codes mean. */
+  void useTags(Tags next) {
+    if (!next.equals(tags) && batch.size() > 0) {
+      send();
+    }
+    tags = next;
   }
 
   void add(Rows rows) {
@@ -86,15 +96,16 @@ final class RecordWriter implements AutoCloseable {
     Rows rows = batch.build();
     int first = sentRows;
     Outcome shared = outcome;
-    pipeline.submit(() -> write(rows, first, shared));
+    Tags theirs = tags;
+    pipeline.submit(() -> write(rows, theirs, first, shared));
     sentRows += rows.size();
     batch = new RowsBuilder(rows.size());
   }
 
-  private void write(Rows rows, int first, Outcome shared) {
+  private void write(Rows rows, Tags theirs, int first, Outcome shared) {
     WriteResult result;
     try {
-      result = post(rows);
+      result = post(rows, theirs);
     } catch (GridfoldException e) {
       if (e.status() != FORBIDDEN
           || rows.size() == 0
@@ -106,15 +117,15 @@ final class RecordWriter implements AutoCloseable {
       if (half == 0) {
         shared.refusals.put(first, String.valueOf(e.getMessage()));
       } else {
-        write(slice(rows, 0, half), first, shared);
-        write(slice(rows, half, rows.size()), first + half, shared);
+        write(slice(rows, 0, half), theirs, first, shared);
+        write(slice(rows, half, rows.size()), theirs, first + half, shared);
       }
       return;
     }
     shared.stored.addAndGet(result.accepted());
     shared.expired.addAndGet(result.expired());
     // A reply lists 100 bad rows at most, so the rest of the batch goes again to learn the others.
-    for (int row = 0; ; result = post(slice(rows, row, rows.size()))) {
+    for (int row = 0; ; result = post(slice(rows, row, rows.size()), theirs)) {
       long line = 2;
       for (WriteResult.BadRow error : result.errors()) {
         while (line < error.line()) {
@@ -129,8 +140,9 @@ final class RecordWriter implements AutoCloseable {
     }
   }
 
-  private WriteResult post(Rows rows) {
-    return cluster.write(dataset, "text/csv", Uploader.body(rows), Map.of("on_error", "skip"));
+  private WriteResult post(Rows rows, Tags theirs) {
+    return cluster.write(
+        dataset, "text/csv", Uploader.body(rows, theirs), Map.of("on_error", "skip"));
   }
 
   /** A sensor may hold line ends. */

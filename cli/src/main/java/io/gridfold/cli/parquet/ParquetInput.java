@@ -152,7 +152,7 @@ public final class ParquetInput implements AutoCloseable {
       for (Batch batch : batches) {
         int number = batch.column.number;
         if (batch.validity.isNull(row)) {
-          table.fail(number, "is null");
+          table.setNull(number);
           continue;
         }
         try {

@@ -1,20 +1,25 @@
 package io.gridfold.cli.parquet;
 
+import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
 import static dev.hardwood.metadata.RepetitionType.REQUIRED;
 
 import dev.hardwood.OutputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.ColumnBatch;
 import dev.hardwood.writer.Compression;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tag;
+import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
@@ -24,22 +29,34 @@ import java.util.Arrays;
 public final class ParquetOutput implements AutoCloseable {
   static final String CUT_KEY = "gridfold.cut";
 
-  private static final FileSchema SCHEMA =
-      FileSchema.builder("readings")
-          .primitive("sensor", LogicalType.string(), REQUIRED)
-          .primitive("time", LogicalType.timestamp(true, LogicalType.TimeUnit.MILLIS), REQUIRED)
-          .primitive("lat", PhysicalType.DOUBLE, REQUIRED)
-          .primitive("lon", PhysicalType.DOUBLE, REQUIRED)
-          .primitive("value", LogicalType.decimal(18, 6), REQUIRED)
-          .build();
+  private static final int FIELDS = 5;
 
   private final ParquetFileWriter file;
+  private final Tags tags;
   private boolean finished;
 
+  private static FileSchema schema(Tags tags) {
+    var columns =
+        FileSchema.builder("readings")
+            .primitive("sensor", LogicalType.string(), REQUIRED)
+            .primitive("time", LogicalType.timestamp(true, LogicalType.TimeUnit.MILLIS), REQUIRED)
+            .primitive("lat", PhysicalType.DOUBLE, REQUIRED)
+            .primitive("lon", PhysicalType.DOUBLE, REQUIRED)
+            .primitive("value", LogicalType.decimal(18, 6), REQUIRED);
+    for (Tag tag : tags.list()) {
+      columns =
+          tag.isAngle()
+              ? columns.primitive(tag.key(), PhysicalType.INT32, OPTIONAL)
+              : columns.primitive(tag.key(), LogicalType.string(), OPTIONAL);
+    }
+    return columns.build();
+  }
+
   /** The stream stays open. */
-  public ParquetOutput(OutputStream out, long cut) throws IOException {
+  public ParquetOutput(OutputStream out, long cut, Tags tags) throws IOException {
+    this.tags = tags;
     var config = WriterConfig.builder().compression(Compression.zstd()).build();
-    file = ParquetFileWriter.create(new StreamFile(out), SCHEMA, config);
+    file = ParquetFileWriter.create(new StreamFile(out), schema(tags), config);
     file.keyValueMetadata(CUT_KEY, Long.toString(cut));
   }
 
@@ -50,13 +67,37 @@ public final class ParquetOutput implements AutoCloseable {
     Arrays.setAll(
         sensors, row -> Arrays.copyOfRange(rows.sensorBytes(), offsets[row], offsets[row + 1]));
     file.columnWriter()
-        .writeBatch(batch ->
-            batch
-                .bytes("sensor", sensors)
-                .longs("time", Arrays.copyOf(rows.timeMillis(), size))
-                .doubles("lat", degrees(rows.latE7(), size))
-                .doubles("lon", degrees(rows.lonE7(), size))
-                .longs("value", Arrays.copyOf(rows.valueE6(), size)));
+        .writeBatch(batch -> {
+          batch
+              .bytes("sensor", sensors)
+              .longs("time", Arrays.copyOf(rows.timeMillis(), size))
+              .doubles("lat", degrees(rows.latE7(), size))
+              .doubles("lon", degrees(rows.lonE7(), size))
+              .longs("value", Arrays.copyOf(rows.valueE6(), size));
+          for (int tag = 0; tag < tags.list().size(); tag++) {
+            addTag(batch, rows, tag);
+          }
+        });
+  }
+
+  private void addTag(ColumnBatch batch, Rows rows, int tag) {
+    Tag declared = tags.list().get(tag);
+    int[] choices = new int[rows.size()];
+    boolean[] nulls = new boolean[rows.size()];
+    for (int row = 0; row < rows.size(); row++) {
+      choices[row] = tags.choice(rows.tag(row), tag);
+      nulls[row] = choices[row] == Tag.NULL;
+    }
+    if (declared.isAngle()) {
+      batch.ints(FIELDS + tag, Arrays.stream(choices).map(choice -> choice - 1).toArray(), nulls);
+    } else {
+      batch.bytes(
+          FIELDS + tag,
+          Arrays.stream(choices)
+              .mapToObj(choice -> declared.text(choice).getBytes(StandardCharsets.UTF_8))
+              .toArray(byte[][]::new),
+          nulls);
+    }
   }
 
   /** Dividing gives the nearest double, whose shortest form is the stored decimal. */

@@ -15,6 +15,7 @@ import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -123,10 +124,11 @@ class CutExportTest {
     for (int n = 0; n < ROWS; n++) {
       rows.add(n % 2 == 0 ? "\0a" : "3.52094E+14", Samples.START_MILLIS + n, n, n, VALUE_E6);
     }
-    var stream = new CsvStream();
+    var stream = new CsvStream(Tags.NONE);
     String csv = new String(stream.page(rows.build()), UTF_8) + new String(stream.end(), UTF_8);
     var out = new ByteArrayOutputStream();
-    ExportText.write(format, new ByteArrayInputStream(csv.replace("\"", "").getBytes(UTF_8)), out);
+    ExportText.write(
+        format, Tags.NONE, new ByteArrayInputStream(csv.replace("\"", "").getBytes(UTF_8)), out);
     assertEquals(ROWS, load(out.toString(UTF_8), false, false));
   }
 
@@ -190,7 +192,7 @@ class CutExportTest {
   void aShortExportNeverOpensLikeALongOne() throws IOException {
     for (int size = 12; size <= 32; size++) {
       byte[] head = firstLines(export(ExportFormat.CSV, 0, ROWS), 1 + size).getBytes(UTF_8);
-      var stream = new CsvStream();
+      var stream = new CsvStream(Tags.NONE);
       stream.page(
           Input.parse(InputFormat.CSV, InputOptions.DEFAULTS, head, Long.MAX_VALUE / 2).rows());
       assertEquals(size, load(new String(stream.end(), UTF_8), false, false));
@@ -278,18 +280,18 @@ class CutExportTest {
   }
 
   private static String plain(int size) {
-    return Samples.HEADER + new String(CsvExport.page(rows(0, size)), UTF_8);
+    return Samples.HEADER + new String(CsvExport.page(rows(0, size), Tags.NONE), UTF_8);
   }
 
   private static String export(ExportFormat format, int from, int size) throws IOException {
-    var stream = new CsvStream();
+    var stream = new CsvStream(Tags.NONE);
     var csv = new ByteArrayOutputStream();
     for (int done = 0; done < size; done += 7) {
       csv.writeBytes(stream.page(rows(from + done, Math.min(7, size - done))));
     }
     csv.writeBytes(stream.end());
     var out = new ByteArrayOutputStream();
-    ExportText.write(format, new ByteArrayInputStream(csv.toByteArray()), out);
+    ExportText.write(format, Tags.NONE, new ByteArrayInputStream(csv.toByteArray()), out);
     return out.toString(UTF_8);
   }
 

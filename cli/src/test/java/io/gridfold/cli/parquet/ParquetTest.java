@@ -11,6 +11,7 @@ import io.gridfold.input.Parsed;
 import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,7 +135,7 @@ class ParquetTest {
     Rows rows = anyRows(count);
     Path file = dir.resolve("export");
     try (var out = Files.newOutputStream(file);
-        var export = new ParquetOutput(out, 7)) {
+        var export = new ParquetOutput(out, 7, Tags.NONE)) {
       export.write(rows);
       export.write(Rows.NONE);
       export.finish();
@@ -148,7 +149,7 @@ class ParquetTest {
   void anExportThatBreaksOffHasNoFooter() throws IOException {
     Path file = dir.resolve("export");
     try (var out = Files.newOutputStream(file);
-        var export = new ParquetOutput(out, 7)) {
+        var export = new ParquetOutput(out, 7, Tags.NONE)) {
       export.write(anyRows(100));
     }
     assertThrows(IOException.class, () -> new ParquetInput(file).close());

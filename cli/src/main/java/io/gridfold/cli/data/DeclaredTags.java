@@ -1,0 +1,39 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.client.Gridfold;
+import io.gridfold.client.GridfoldException;
+import io.gridfold.client.Query;
+import io.gridfold.input.TagsJson;
+import io.gridfold.reading.Tags;
+import java.time.Duration;
+import tools.jackson.databind.JsonNode;
+
+/** Asks a cluster for a dataset's tags, which any token for that dataset may. */
+public final class DeclaredTags {
+  private static final int NOT_FOUND = 404;
+
+  private DeclaredTags() {}
+
+  /** A dataset that does not exist has none. */
+  public static Tags of(Gridfold client, String dataset) {
+    try {
+      return TagsJson.read(client.request("GET", Query.of(dataset).path("tags"), null));
+    } catch (GridfoldException e) {
+      if (e.status() == NOT_FOUND) {
+        return Tags.NONE;
+      }
+      throw e;
+    }
+  }
+
+  /** The same, but it outwaits trouble for as long as a write would. */
+  public static Tags await(Gridfold client, String dataset, Duration most) {
+    return Persistence.within(most, () -> of(client, dataset));
+  }
+
+  /** Adds whatever the dataset lacks of these. */
+  static JsonNode add(Gridfold client, String dataset, Tags tags) {
+    String all = TagsJson.write(of(client, dataset).joinedWith(tags)).toString();
+    return client.request("PUT", Query.of(dataset).path("tags"), all);
+  }
+}

@@ -1,0 +1,75 @@
+package io.gridfold.input;
+
+import io.gridfold.reading.Tag;
+import io.gridfold.reading.Tags;
+import java.util.Arrays;
+
+/** Reads a dataset's tags from text. Any thread may use it. */
+final class TagReader {
+  /** Stands for the choice of a text that has none. */
+  static final int BAD = -1;
+
+  private static final long TURN_E7 = Tag.DEGREES * 10_000_000L;
+
+  final Tags tags;
+
+  /** For each tag, its names. */
+  private final char[][][] names;
+
+  /** What {@code unknown=} gives, as text and as an angle. */
+  private final char[] unknown;
+
+  private final long unknownE7;
+
+  TagReader(Tags tags, String unknown) {
+    this.tags = tags;
+    this.unknown = unknown.strip().toCharArray();
+    unknownE7 = number(this.unknown, 0, this.unknown.length, Decimals.DEGREE_SCALE);
+    names = new char[tags.list().size()][][];
+    Arrays.setAll(names, tag -> tags.list().get(tag).names().stream().map(String::toCharArray).toArray(char[][]::new));
+  }
+
+  /** The {@link Tag}'s choice for text that has no blanks around it, or {@link #BAD}. */
+  int choice(int tag, char[] text, int from, int until) {
+    if (from == until || Arrays.equals(unknown, 0, unknown.length, text, from, until)) {
+      return Tag.NULL;
+    }
+    char[][] listed = names[tag];
+    for (int at = 0; at < listed.length; at++) {
+      if (Arrays.equals(listed[at], 0, listed[at].length, text, from, until)) {
+        return 1 + at;
+      }
+    }
+    return listed.length == 0 ? angle(text, from, until) : BAD;
+  }
+
+  private int angle(char[] text, int from, int until) {
+    long degreesE7 = number(text, from, until, Decimals.DEGREE_SCALE);
+    if (degreesE7 != Decimals.NOT_A_NUMBER && degreesE7 == unknownE7) {
+      return Tag.NULL;
+    }
+    if (degreesE7 == Decimals.NOT_A_NUMBER || degreesE7 < 0 || degreesE7 > TURN_E7) {
+      return BAD;
+    }
+    return 1 + (int) number(text, from, until, 0) % Tag.DEGREES;
+  }
+
+  private static long number(char[] text, int from, int until, int scale) {
+    long number = Decimals.scan(text, from, until, '.', scale, false);
+    return number == Decimals.NOT_A_NUMBER ? Decimals.scan(text, from, until, ',', scale, false) : number;
+  }
+
+  /** As {@link #choice}, but a text that has none throws {@link BadInputException}. */
+  int require(int tag, char[] text, int from, int until) {
+    int choice = choice(tag, text, from, until);
+    if (choice == BAD) {
+      Tag declared = tags.list().get(tag);
+      throw new BadInputException(
+          declared.key() + " " + BadInputException.quote(text, from, until)
+              + (declared.isAngle()
+                  ? " is not an angle from 0 to 360; if it means that there is none, name it with unknown="
+                  : " is not among the names that the dataset has declared for it"));
+    }
+    return choice;
+  }
+}

@@ -1,0 +1,174 @@
+package io.gridfold.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
+import io.gridfold.reading.Where;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TagInputTest {
+  private static final Tags TAGS = Tags.parse("heading,class:car,class:truck");
+  private static final String HEAD = "sensor,time,lat,lon,value,heading,class\n";
+  private static final String ROW = "a,2027-01-05T08:00:00Z,52.5,13.4,1,";
+  private static final String OBJECT =
+      "\"sensor\":\"a\",\"time\":\"2027-01-05T08:00:00Z\",\"value\":1";
+
+  /**
+   * Each row's tags as "heading/class", which the quick readers and the general one must agree on.
+   */
+  private static List<String> read(InputFormat format, String text, String... parameters) {
+    var given = new HashMap<String, String>();
+    for (int at = 0; at < parameters.length; at += 2) {
+      given.put(parameters[at], parameters[at + 1]);
+    }
+    InputOptions options = InputOptions.of(given, TAGS);
+    List<String> tags = read(format, options, text);
+    assertEquals(read(format, options.withoutPlainRows(), text), tags);
+    return tags;
+  }
+
+  private static List<String> read(InputFormat format, InputOptions options, String text) {
+    Rows rows =
+        Input.parse(format, options, text.getBytes(UTF_8), StoredReadings.CLOCK_MILLIS).rows();
+    return IntStream.range(0, rows.size())
+        .map(rows::tag)
+        .mapToObj(code -> TAGS.textOf(code, 0) + "/" + TAGS.textOf(code, 1))
+        .toList();
+  }
+
+  private static List<String> repeated(String... tags) {
+    return Collections.nCopies(500, List.of(tags)).stream().flatMap(List::stream).toList();
+  }
+
+  @Test
+  void anglesRoundToEvenAndWhatIsMissingIsNull() {
+    String rows =
+        Stream.of(
+                "359.6,car",
+                ",",
+                "0.5,truck",
+                "1.5,",
+                " 360 , car",
+                "\"44,4\",\"truck\"",
+                "2.50000001,",
+                "1e2,")
+            .map(tags -> ROW + tags + "\n")
+            .collect(Collectors.joining());
+    assertEquals(
+        repeated("0/car", "/", "0/truck", "2/", "0/car", "44/truck", "3/", "100/"),
+        read(InputFormat.CSV, HEAD + rows.repeat(500)));
+    assertEquals(List.of("/"), read(InputFormat.CSV, "sensor,time,lat,lon,value\n" + ROW));
+  }
+
+  @Test
+  void anAngleOutsideTheCircleOrAnUnlistedNameIsABadRowUnlessItMeansUnknown() {
+    for (String tags :
+        List.of("-1,car", "-0.2,car", "360.1,car", "north,car", "NaN,", "1,bus", "1,Car")) {
+      assertEquals(
+          2,
+          assertThrows(BadInputException.class, () -> read(InputFormat.CSV, HEAD + ROW + tags))
+              .line());
+    }
+    String rows = HEAD + ROW + "-1.0,car\n" + ROW + "7,bus\n" + ROW + ",-1\n";
+    assertEquals(
+        List.of("/car", "/"), read(InputFormat.CSV, rows, "unknown", "-1", "on_error", "skip"));
+  }
+
+  @Test
+  void anotherColumnMayHoldATagAndAMisspeltOneIsNamed() {
+    String text = HEAD.replace("heading", "Bearing") + ROW + "90,car";
+    assertEquals(List.of("90/car"), read(InputFormat.CSV, text, "tag.heading", "bearing"));
+    assertTrue(
+        assertThrows(
+                BadInputException.class, () -> read(InputFormat.CSV, text, "tag.heading", "baring"))
+            .getMessage()
+            .contains("tag.heading=NAME"));
+    assertThrows(
+        BadInputException.class, () -> read(InputFormat.CSV, text, "tag.course", "bearing"));
+  }
+
+  @Test
+  void jsonGeoJsonAndLineProtocolCarryThem() {
+    List<String> members =
+        List.of(
+            ",\"heading\":10.5,\"class\":\"truck\"",
+            "",
+            ",\"heading\":null,\"class\":\"\"",
+            ",\"heading\":\"7\"");
+    List<String> expected = repeated("10/truck", "/", "/", "7/");
+    String lines =
+        members.stream()
+            .map(tags -> "{\"lat\":1,\"lon\":2," + OBJECT + tags + "}\n")
+            .collect(Collectors.joining());
+    assertEquals(expected, read(InputFormat.NDJSON, lines.repeat(500)));
+    String features =
+        members.stream()
+            .map(tags ->
+                "{\"type\":\"Feature\",\"geometry\":{\"type\":\"Point\",\"coordinates\":[1,2]},\"properties\":{"
+                    + OBJECT
+                    + tags
+                    + "}}\n")
+            .collect(Collectors.joining());
+    assertEquals(expected, read(InputFormat.GEOJSON, features.repeat(500)));
+    assertEquals(
+        List.of("3/"),
+        read(
+            InputFormat.NDJSON,
+            "{\"lat\":1,\"lon\":2,\"gps\":{\"course\":3}," + OBJECT + "}",
+            "tag.heading",
+            "gps.course"));
+    String protocol =
+        """
+        cars,sensor=a,class=truck,heading=10.5 lat=1,lon=2,value=3 1799136000250000000
+        cars,sensor=a lat=1,lon=2,value=3 1799136000250000000
+        cars,sensor=a lat=1,lon=2,value=3,class="" 1799136000250000000
+        cars,sensor=a lat=1,lon=2,heading=7i,value=3 1799136000250000000
+        """;
+    assertEquals(expected, read(InputFormat.LINE, protocol.repeat(500)));
+  }
+
+  @Test
+  void anExportWithTagsIsReadBackEvenWithAnOddSensor() {
+    var rows = new RowsBuilder(1).add("3.52094E+14", 1_799_136_000_000L, 1, 2, 3);
+    rows.tagLast(TAGS.code(new int[] {1, 2}));
+    String export =
+        new String(CsvExport.header(TAGS), UTF_8)
+            + new String(CsvExport.page(rows.build(), TAGS), UTF_8);
+    assertEquals(List.of("0/truck"), read(InputFormat.CSV, export));
+  }
+
+  @Test
+  void anArcHoldsItsStartButNotItsEndAndNeverNull() {
+    assertEquals(List.of(0, 1, 46, 316), WhereText.read("heading:315..45", TAGS).angleEdges());
+    assertEquals(List.of(0, 1), WhereText.read("heading:0..360", TAGS).angleEdges());
+    assertEquals(Where.ALL, WhereText.read("heading:0..360|null,class:null|car|truck", TAGS));
+    assertEquals(
+        WhereText.read("heading:23..68", TAGS),
+        WhereText.read("heading:22.5..90,heading:0..67.5", TAGS));
+    for (String bad :
+        List.of(
+            "",
+            "heading",
+            "heading:5",
+            "heading:5..5",
+            "heading:360..0",
+            "heading:0..361",
+            "heading:-5..5",
+            "class:bus",
+            "fuel:null",
+            "class:car,")) {
+      assertThrows(BadInputException.class, () -> WhereText.read(bad, TAGS), bad);
+    }
+  }
+}
