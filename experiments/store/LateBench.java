@@ -90,7 +90,7 @@ public final class LateBench {
       for (int i = 0; !SLABS && i < (STORM > 0 ? STORM : 4) * 4 * STEP; i++) {
         long slot = (at + 60_000 - RANDOM.nextInt(60_000)) * CARS / PERIOD + RANDOM.nextInt(400);
         Reading one = FLEET.reading(WORLD, slot);
-        readings.add(new Reading(one.sensor(), one.timeMillis() - 60_000, one.latE7(), one.lonE7(), one.valueE6()));
+        readings.add(new Reading(one.sensor(), one.timeMillis() - 60_000, one.latE7(), one.lonE7(), one.valueE6(), 0));
       }
       for (; STORM > 0 && car < Math.min(away.cars(), away.cars() * at / STORM_MILLIS); car++) {
         addCar(away, (int) car, readings);
@@ -165,7 +165,7 @@ public final class LateBench {
     for (Reading one : readings) {
       if (box.contains(one.lonE7(), one.latE7(), one.timeMillis())) {
         TEXT.clear();
-        rows.add(TEXT.id(one.sensor()).bytes().array(), 0, 17, one.timeMillis(), one.latE7(), one.lonE7(), one.valueE6());
+        rows.add(TEXT.id(one.sensor()).bytes().array(), 0, 17, one.timeMillis(), one.latE7(), one.lonE7(), one.valueE6(), 0);
       }
     }
     return rows.build();

@@ -1,5 +1,6 @@
 package io.gridfold.bench;
 
+import io.gridfold.bench.http.Api;
 import io.gridfold.bench.http.HttpTarget;
 import io.gridfold.bench.load.Background;
 import io.gridfold.bench.load.Clock;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Spec;
     description = "Send a live feed of simulated cars, to http://127.0.0.1:8400 unless told --url.")
 public final class FeedCommand implements Callable<Integer> {
   private static final URI LOCAL = URI.create("http://127.0.0.1:8400");
+  private static final String TAGS = "{\"heading\": \"angle\", \"class\": [\"car\", \"truck\"]}";
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
   private static final Duration REPORT_EVERY = Duration.ofSeconds(5);
 
@@ -60,6 +62,12 @@ public final class FeedCommand implements Callable<Integer> {
       description = "When to stop (never).")
   Duration duration = Duration.ofDays(36_500);
 
+  @Option(
+      names = "--tags",
+      description =
+          "Declare the tags heading and class, which needs the right admin, and send them.")
+  private boolean tags;
+
   @Option(names = "--quiet", description = "Print nothing while all is well.")
   private boolean quiet;
 
@@ -67,7 +75,12 @@ public final class FeedCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     PrintWriter out = spec.commandLine().getOut();
     List<URI> urls = remote.urls.isEmpty() ? List.of(LOCAL) : remote.urls;
-    var world = new World(cars.world(scale));
+    var world = new World(cars.world(scale), tags);
+    if (tags) {
+      try (var api = new Api(remote.access(urls, dataset))) {
+        api.put(0, "/v1/datasets/" + dataset + "/tags", TAGS);
+      }
+    }
     long originMillis = Clock.millis() - preload.toMillis();
     var fleet = new Fleet(0, FleetOptions.cars(scale), Plan.PERIOD_MILLIS, originMillis);
     try (var target = new HttpTarget(remote.access(urls, dataset), remote.connections(false))) {

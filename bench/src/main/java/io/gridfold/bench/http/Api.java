@@ -76,6 +76,10 @@ public final class Api implements AutoCloseable {
     }
   }
 
+  public void put(int node, String path, String json) throws IOException, InterruptedException {
+    call(request(node, path, CALL_TIMEOUT).PUT(BodyPublishers.ofString(json)).build()).close();
+  }
+
   private InputStream call(HttpRequest request) throws IOException, InterruptedException {
     HttpResponse<InputStream> response = client.send(request, BodyHandlers.ofInputStream());
     if (response.statusCode() / 100 == 2) {

@@ -11,7 +11,10 @@ import java.time.LocalDate;
 
 /** Writes batches as CSV with RFC 3339 times. One thread owns it. */
 final class Csv {
-  private static final byte[] HEADER = "sensor,time,lat,lon,value\n".getBytes(US_ASCII);
+  private static final byte[] HEADER = "sensor,time,lat,lon,value".getBytes(US_ASCII);
+  private static final byte[] TAGS = ",heading,class".getBytes(US_ASCII);
+  private static final byte[] CAR = ",car".getBytes(US_ASCII);
+  private static final byte[] TRUCK = ",truck".getBytes(US_ASCII);
   private static final int DAY_MILLIS = 86_400_000;
 
   private final Text text = new Text();
@@ -22,12 +25,17 @@ final class Csv {
   ByteBuffer format(Batch batch) {
     text.clear();
     text.put(HEADER);
+    boolean tagged = batch.world().hasTags();
+    if (tagged) {
+      text.put(TAGS);
+    }
+    text.put('\n');
     Values values = batch.world().settings().values();
-    batch.forEach(reading -> row(reading, values));
+    batch.forEach(reading -> row(reading, values, tagged));
     return text.bytes();
   }
 
-  private void row(Reading reading, Values values) {
+  private void row(Reading reading, Values values, boolean tagged) {
     text.id(reading.sensor()).put(',');
     time(reading.timeMillis());
     degrees(reading.latE7());
@@ -35,6 +43,9 @@ final class Csv {
     text.number(reading.valueE6() / 1_000_000);
     if (values.decimals() > 0) {
       text.put('.').digits(reading.valueE6() / values.unitE6(), values.decimals());
+    }
+    if (tagged) {
+      text.put(',').number(reading.heading()).put(reading.isTruck() ? TRUCK : CAR);
     }
     text.put('\n');
   }

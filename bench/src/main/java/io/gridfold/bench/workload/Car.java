@@ -59,6 +59,7 @@ public final class Car {
     double x = route.x();
     double y = route.y();
     int speedTenths = 0;
+    int turns = 0;
     if (route.width() > 0) {
       int cruiseTenths = 250 + Hash.bits(hash, 32, 9);
       int width = route.width();
@@ -67,6 +68,8 @@ public final class Car {
       double along = (drivenCm % (200L * (width + height))) / 100.0;
       x += Math.min(along, width) - Math.clamp(along - width - height, 0, width);
       y += Math.clamp(along - width, 0, height) - Math.max(along - 2 * width - height, 0);
+      turns =
+          along < width + height ? (along < width ? 0 : 1) : (along < 2 * width + height ? 2 : 3);
       speedTenths = cruiseTenths + Hash.bits(noise, 40, 7) - 64;
       if (route.kind() == Route.Kind.IN_HOT_SPOT) {
         double angle = 2 * Math.PI * (timeMillis % HOT_SPOT_LAP_MILLIS) / HOT_SPOT_LAP_MILLIS;
@@ -83,7 +86,9 @@ public final class Car {
     }
     City city = route.city();
     int valueE6 = world.settings().values().valueE6(speedTenths, timeMillis, x, y, noise);
-    return new Reading(sensor(timeMillis), timeMillis, city.latE7(x, y), city.lonE7(x, y), valueE6);
+    int heading = world.hasTags() ? city.heading(90 * turns + Hash.bits(noise, 56, 4) - 8) : 0;
+    return new Reading(
+        sensor(timeMillis), timeMillis, city.latE7(x, y), city.lonE7(x, y), valueE6, heading);
   }
 
   /** One square of 512 m in eight is jammed, each for four minutes from a time of its own. */

@@ -36,6 +36,11 @@ record City(
     return centreLonE7 + (int) ((x * cos - y * sin) * lonE7PerMetre);
   }
 
+  /** The whole degrees from north of a course that is so many degrees left of the x axis. */
+  int heading(int degreesLeft) {
+    return Math.floorMod(90 - degreesLeft - (int) Math.toDegrees(StrictMath.atan2(sin, cos)), 360);
+  }
+
   /** A box that holds every place within the radius of (x, y). */
   Box around(double x, double y, double radiusMetres) {
     int halfLat = (int) (radiusMetres * Box.LAT_E7_PER_METRE) + 2;

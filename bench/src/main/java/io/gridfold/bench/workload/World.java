@@ -45,10 +45,16 @@ public final class World {
   private final Settings settings;
   private final City[] cityByDraw = new City[1 << 16];
   private final int stormDraws;
+  private final boolean hasTags;
   private volatile long crowdFromMillis;
   private volatile long allCarsFromMillis = Long.MAX_VALUE;
 
   public World(Settings settings) {
+    this(settings, false);
+  }
+
+  public World(Settings settings, boolean hasTags) {
+    this.hasTags = hasTags;
     this.settings = settings;
     crowdFromMillis = settings.crowded() ? Long.MIN_VALUE : Long.MAX_VALUE;
     var random = new Random(settings.seed());
@@ -61,6 +67,11 @@ public final class World {
       cityByDraw[draw] = cities[sizes.rank((draw + 0.5) / cityByDraw.length)];
     }
     stormDraws = (int) sizes.below(Math.min(STORM_CITIES, cities.length), cityByDraw.length);
+  }
+
+  /** Whether its readings are sent with a heading and a class. */
+  public boolean hasTags() {
+    return hasTags;
   }
 
   public Settings settings() {

@@ -85,6 +85,7 @@ public final class DemoCommand implements Callable<Integer> {
             "--dataset=" + DATASET,
             "--scale=" + (double) cars / CARS_AT_FULL_SCALE,
             "--seed=1",
+            "--tags",
             "--preload=1m");
   }
 
