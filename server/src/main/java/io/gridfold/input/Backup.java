@@ -8,11 +8,16 @@ package io.gridfold.input;
  */
 public final class Backup {
   static final String MAGIC = "GRIDFOLD BACKUP\n";
-  /** A backup with no tags has the first, which earlier releases read. */ static final byte PLAIN_VERSION = 1;
 
- static final byte TAGGED_VERSION = 2;
+  /** A backup with no tags has the first, which earlier releases read. */
+  static final byte PLAIN_VERSION = 1;
 
-  /** The cut, the number of datasets, and each one's name, retention and horizon. From version 2 on, a 16-bit length and the text of its tags follow. */
+  static final byte TAGGED_VERSION = 2;
+
+  /**
+   * The cut, the number of datasets, and each one's name, retention and horizon. From version 2 on,
+   * a 16-bit length and the text of its tags follow.
+   */
   static final byte CATALOG = 'C';
 
   /** A dataset's 32-bit place in the catalog, then rows as {@code RowsCodec} writes them. */

@@ -1,9 +1,9 @@
 package io.gridfold.input;
 
-import io.gridfold.reading.Tags;
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
 import io.gridfold.reading.RowsCodec;
+import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.BufferUnderflowException;
@@ -39,7 +39,8 @@ public final class BackupReader {
       throw new BadInputException(
           "the backup has format version "
               + version
-              + ", and this Gridfold reads versions up to " + Backup.TAGGED_VERSION);
+              + ", and this Gridfold reads versions up to "
+              + Backup.TAGGED_VERSION);
     }
     Frame first = frame();
     if (first.kind() != Backup.CATALOG) {
@@ -91,10 +92,17 @@ public final class BackupReader {
     var datasets = new ArrayList<Service.DatasetInfo>();
     for (int left = body.getInt(); left > 0; left--) {
       byte[] name = new byte[Byte.toUnsignedInt(body.get())];
-      body.get(name); long retentionMillis = body.getLong(); long horizonMillis = body.getLong(); byte[] tags = new byte[tagged ? body.getChar() : 0]; body.get(tags);
+      body.get(name);
+      long retentionMillis = body.getLong();
+      long horizonMillis = body.getLong();
+      byte[] tags = new byte[tagged ? body.getChar() : 0];
+      body.get(tags);
       datasets.add(
           new Service.DatasetInfo(
-              new String(name, StandardCharsets.UTF_8), retentionMillis, horizonMillis, Tags.parse(new String(tags, StandardCharsets.UTF_8))));
+              new String(name, StandardCharsets.UTF_8),
+              retentionMillis,
+              horizonMillis,
+              Tags.parse(new String(tags, StandardCharsets.UTF_8))));
     }
     return new Service.Catalog(cut, List.copyOf(datasets));
   }

@@ -26,12 +26,16 @@ public final class BackupWriter {
 
   public byte[] start() {
     int tagBytes = catalog.datasets().stream().mapToInt(one -> one.tags().text().length()).sum();
-var body = ByteBuffer.allocate(12 + names.size() * (19 + 255) + tagBytes);
+    var body = ByteBuffer.allocate(12 + names.size() * (19 + 255) + tagBytes);
     body.putLong(catalog.cut()).putInt(names.size());
     for (Service.DatasetInfo dataset : catalog.datasets()) {
       byte[] name = dataset.name().getBytes(StandardCharsets.UTF_8);
       body.put((byte) name.length).put(name);
-      body.putLong(dataset.retentionMillis()).putLong(dataset.horizonMillis()); if (tagBytes > 0) { byte[] tags = dataset.tags().text().getBytes(StandardCharsets.UTF_8); body.putChar((char) tags.length).put(tags); }
+      body.putLong(dataset.retentionMillis()).putLong(dataset.horizonMillis());
+      if (tagBytes > 0) {
+        byte[] tags = dataset.tags().text().getBytes(StandardCharsets.UTF_8);
+        body.putChar((char) tags.length).put(tags);
+      }
     }
     var out = new ByteArrayOutputStream();
     out.writeBytes(Backup.MAGIC.getBytes(StandardCharsets.UTF_8));

@@ -43,9 +43,11 @@ final class ColumnNames {
   private final Map<Field, String> given;
   private final Map<String, Match> matches = new HashMap<>();
 
-  private final List<Path> paths; private final Tags tags;
+  private final List<Path> paths;
+  private final Tags tags;
 
-  private ColumnNames(Map<Field, String> given, Tags tags) { this.tags = tags;
+  private ColumnNames(Map<Field, String> given, Tags tags) {
+    this.tags = tags;
     this.given = given;
     given.forEach(
         (field, name) -> matches.merge(fold(name), new Match(0, field.bit(), 0), Match::and));
@@ -60,9 +62,13 @@ final class ColumnNames {
             .filter(field -> !isGiven(Field.POSITION) || (field != Field.LAT && field != Field.LON))
             .toList();
     usual.forEach(field -> matches.merge(field.key, new Match(0, field.bit(), 0), Match::and));
-    for (int tag = 0; tag < tags.list().size(); tag++) { Field field = Field.ofTag(tag);
-if (!isGiven(field)) { matches.merge(fold(tags.list().get(tag).key()), new Match(0, field.bit(), 0), Match::and); } }
-for (Field field : usual) {
+    for (int tag = 0; tag < tags.list().size(); tag++) {
+      Field field = Field.ofTag(tag);
+      if (!isGiven(field)) {
+        matches.merge(fold(tags.list().get(tag).key()), new Match(0, field.bit(), 0), Match::and);
+      }
+    }
+    for (Field field : usual) {
       field.aliases.forEach(alias -> matches.putIfAbsent(alias, new Match(0, 0, field.bit())));
     }
   }
@@ -76,10 +82,13 @@ for (Field field : usual) {
         given.put(field, name);
       }
     }
-    parameters.forEach((parameter, name) -> { if (parameter.startsWith(InputOptions.TAG_PREFIX)) {
- String key = parameter.substring(InputOptions.TAG_PREFIX.length());
- given.put(Field.ofTag(WhereText.declared(tags, key)), name); } });
-putPair(given, given.getOrDefault(Field.TIME, ""), Field.DATE, Field.CLOCK);
+    parameters.forEach((parameter, name) -> {
+      if (parameter.startsWith(InputOptions.TAG_PREFIX)) {
+        String key = parameter.substring(InputOptions.TAG_PREFIX.length());
+        given.put(Field.ofTag(WhereText.declared(tags, key)), name);
+      }
+    });
+    putPair(given, given.getOrDefault(Field.TIME, ""), Field.DATE, Field.CLOCK);
     if (parameters.get("hemispheres") instanceof String pair
         && !pair.equals("none")
         && !putPair(given, pair, Field.NORTH_SOUTH, Field.EAST_WEST)) {
@@ -115,11 +124,21 @@ putPair(given, given.getOrDefault(Field.TIME, ""), Field.DATE, Field.CLOCK);
   }
 
   /** The mask of the fields whose names the options give. */
-int givenFields() { int fields = 0; for (Field field : given.keySet()) { fields |= field.bit(); } return fields; }
+  int givenFields() {
+    int fields = 0;
+    for (Field field : given.keySet()) {
+      fields |= field.bit();
+    }
+    return fields;
+  }
 
-private String parameter(Field field) { return field.tag() < 0 ? field.key : InputOptions.TAG_PREFIX + tags.list().get(field.tag()).key(); }
+  private String parameter(Field field) {
+    return field.tag() < 0
+        ? field.key
+        : InputOptions.TAG_PREFIX + tags.list().get(field.tag()).key();
+  }
 
-/** The given names that may be paths. */
+  /** The given names that may be paths. */
   List<Path> paths() {
     return paths;
   }
@@ -149,7 +168,9 @@ private String parameter(Field field) { return field.tag() < 0 ? field.key : Inp
   int namedAmong(List<String> cells) {
     int fields = 0;
     for (String cell : cells) {
-      fields |= matchFirst(cell).fields() | USUAL.matchFirst(cell).fields(); } return fields & ~Field.TAGS;
+      fields |= matchFirst(cell).fields() | USUAL.matchFirst(cell).fields();
+    }
+    return fields & ~Field.TAGS;
   }
 
   /** Says that nothing holds a field. The noun is "column" or "key". */
@@ -159,7 +180,8 @@ private String parameter(Field field) { return field.tag() < 0 ? field.key : Inp
         + " is named "
         + BadInputException.quote(given.getOrDefault(field, field.key))
         + (field == Field.TIME && isGiven(Field.DATE) ? ", nor does each part name one" : "")
-        + "; name the one that holds it with " + parameter(field)
+        + "; name the one that holds it with "
+        + parameter(field)
         + "=NAME"
         + (field == Field.VALUE ? ", or give constant=1 if there is none" : "");
   }
@@ -169,7 +191,8 @@ private String parameter(Field field) { return field.tag() < 0 ? field.key : Inp
         + noun
         + "s could hold the "
         + field.key
-        + "; rename one, or choose with " + parameter(field)
+        + "; rename one, or choose with "
+        + parameter(field)
         + "=NAME";
   }
 

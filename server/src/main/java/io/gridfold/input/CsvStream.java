@@ -1,7 +1,7 @@
 package io.gridfold.input;
 
-import io.gridfold.reading.Tags;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 
@@ -16,9 +16,12 @@ public final class CsvStream {
 
   private final ByteArrayOutputStream held = new ByteArrayOutputStream();
   private final ExportSeal.Writer seal = new ExportSeal.Writer();
-  private final Tags tags; private boolean started;
+  private final Tags tags;
+  private boolean started;
 
-  public CsvStream(Tags tags) { this.tags = tags; held.writeBytes(CsvExport.header(tags));
+  public CsvStream(Tags tags) {
+    this.tags = tags;
+    held.writeBytes(CsvExport.header(tags));
   }
 
   /** What to send now, which may be nothing. */

@@ -20,7 +20,14 @@ final class Doubts {
    * @param mark the one in its value that may group thousands, or {@link NumberReader#NO_MARK}
    */
   record Row(
-      long line, byte[] sensor, long timeMillis, int latE7, int lonE7, long valueE6, int tags, char mark) {}
+      long line,
+      byte[] sensor,
+      long timeMillis,
+      int latE7,
+      int lonE7,
+      long valueE6,
+      int tags,
+      char mark) {}
 
   private final Batches batches;
   private final ArrayDeque<Row> waiting = new ArrayDeque<>(0);
@@ -84,7 +91,8 @@ final class Doubts {
     } else {
       batches
           .rows()
-          .add(row.sensor, 0, row.sensor.length, row.timeMillis, row.latE7, row.lonE7, row.valueE6); batches.rows().tagLast(row.tags);
+          .add(row.sensor, 0, row.sensor.length, row.timeMillis, row.latE7, row.lonE7, row.valueE6);
+      batches.rows().tagLast(row.tags);
       batches.handOnIfFull();
     }
   }

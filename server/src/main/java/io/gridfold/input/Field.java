@@ -19,14 +19,18 @@ enum Field {
   /** The first of two columns that {@code hemispheres=} names. */
   NORTH_SOUTH("hemispheres"),
   EAST_WEST("hemispheres"),
-/** The dataset's tags, in declared order. */ FIRST_TAG("tag"), SECOND_TAG("tag"), THIRD_TAG("tag"), FOURTH_TAG("tag");
+  /** The dataset's tags, in declared order. */
+  FIRST_TAG("tag"),
+  SECOND_TAG("tag"),
+  THIRD_TAG("tag"),
+  FOURTH_TAG("tag");
 
   static final List<Field> ALL = List.of(values());
   static final List<Field> STORED = List.of(SENSOR, TIME, LAT, LON, VALUE);
   static final int TIME_PARTS = DATE.bit() | CLOCK.bit();
   static final int HEMISPHERES = NORTH_SOUTH.bit() | EAST_WEST.bit();
   static final int TAGS = FIRST_TAG.bit() | SECOND_TAG.bit() | THIRD_TAG.bit() | FOURTH_TAG.bit();
-private static final Field[] BY_INDEX = values();
+  private static final Field[] BY_INDEX = values();
 
   /** The field's usual column name, and the parameter that names another. */
   final String key;
@@ -48,12 +52,16 @@ private static final Field[] BY_INDEX = values();
     return 1 << index();
   }
 
-  static Field ofTag(int tag) { return BY_INDEX[FIRST_TAG.index() + tag]; }
+  static Field ofTag(int tag) {
+    return BY_INDEX[FIRST_TAG.index() + tag];
+  }
 
-/** Its place among the dataset's tags, which is negative if it is none of them. */
-int tag() { return index() - FIRST_TAG.index(); }
+  /** Its place among the dataset's tags, which is negative if it is none of them. */
+  int tag() {
+    return index() - FIRST_TAG.index();
+  }
 
-/** Adds the time to a mask that has both its parts. */
+  /** Adds the time to a mask that has both its parts. */
   static int withJoinedTime(int mask) {
     return (mask & TIME_PARTS) == TIME_PARTS ? mask | TIME.bit() : mask;
   }

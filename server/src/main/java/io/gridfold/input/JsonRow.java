@@ -110,7 +110,9 @@ final class JsonRow {
       } else {
         draft.setNumber(field, text, from, until);
       }
-    } else if (token == JsonToken.VALUE_NULL && field.tag() >= 0) { draft.setNull(field); } else if (feature && (field == Field.LAT || field == Field.LON)) {
+    } else if (token == JsonToken.VALUE_NULL && field.tag() >= 0) {
+      draft.setNull(field);
+    } else if (feature && (field == Field.LAT || field == Field.LON)) {
       draft.fail(field, NOT_A_POINT);
     } else if (field == Field.POSITION) {
       draft.fail(

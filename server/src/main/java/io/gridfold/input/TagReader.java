@@ -26,7 +26,10 @@ final class TagReader {
     this.unknown = unknown.strip().toCharArray();
     unknownE7 = number(this.unknown, 0, this.unknown.length, Decimals.DEGREE_SCALE);
     names = new char[tags.list().size()][][];
-    Arrays.setAll(names, tag -> tags.list().get(tag).names().stream().map(String::toCharArray).toArray(char[][]::new));
+    Arrays.setAll(
+        names,
+        tag ->
+            tags.list().get(tag).names().stream().map(String::toCharArray).toArray(char[][]::new));
   }
 
   /** The {@link Tag}'s choice for text that has no blanks around it, or {@link #BAD}. */
@@ -56,7 +59,9 @@ final class TagReader {
 
   private static long number(char[] text, int from, int until, int scale) {
     long number = Decimals.scan(text, from, until, '.', scale, false);
-    return number == Decimals.NOT_A_NUMBER ? Decimals.scan(text, from, until, ',', scale, false) : number;
+    return number == Decimals.NOT_A_NUMBER
+        ? Decimals.scan(text, from, until, ',', scale, false)
+        : number;
   }
 
   /** As {@link #choice}, but a text that has none throws {@link BadInputException}. */
@@ -65,7 +70,9 @@ final class TagReader {
     if (choice == BAD) {
       Tag declared = tags.list().get(tag);
       throw new BadInputException(
-          declared.key() + " " + BadInputException.quote(text, from, until)
+          declared.key()
+              + " "
+              + BadInputException.quote(text, from, until)
               + (declared.isAngle()
                   ? " is not an angle from 0 to 360; if it means that there is none, name it with unknown="
                   : " is not among the names that the dataset has declared for it"));

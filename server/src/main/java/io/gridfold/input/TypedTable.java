@@ -76,9 +76,14 @@ public final class TypedTable {
     }
   }
 
-  /** Takes a null, which only a tag may be. */ public void setNull(int column) { if ((fields[column] & ~Field.TAGS) != 0) { fail(column, "is null"); } }
+  /** Takes a null, which only a tag may be. */
+  public void setNull(int column) {
+    if ((fields[column] & ~Field.TAGS) != 0) {
+      fail(column, "is null");
+    }
+  }
 
-/** Makes the row bad, for a fault such as "is not UTF-8". */
+  /** Makes the row bad, for a fault such as "is not UTF-8". */
   public void fail(int column, String fault) {
     if (fields[column] != 0) {
       Field field = Field.first(fields[column]);

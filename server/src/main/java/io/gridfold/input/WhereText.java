@@ -1,6 +1,7 @@
 package io.gridfold.input;
 
 import static io.gridfold.input.BadInputException.quote;
+
 import io.gridfold.reading.Tag;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Where;
@@ -12,12 +13,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Reads a filter such as {@code class:car|truck,heading:315..45}, in which a comma means "and", and a
- * bar "or". A fault is a {@link BadInputException}. Any thread may call.
+ * Reads a filter such as {@code class:car|truck,heading:315..45}, in which a comma means "and", and
+ * a bar "or". A fault is a {@link BadInputException}. Any thread may call.
  */
 public final class WhereText {
   private static final int MOST_CHARS = 16_384;
-  private static final Pattern ARC = Pattern.compile("(\\d{1,3}(?:\\.\\d{1,20})?)\\.\\.(\\d{1,3}(?:\\.\\d{1,20})?)");
+  private static final Pattern ARC =
+      Pattern.compile("(\\d{1,3}(?:\\.\\d{1,20})?)\\.\\.(\\d{1,3}(?:\\.\\d{1,20})?)");
   private static final BigDecimal TURN = BigDecimal.valueOf(Tag.DEGREES);
 
   private WhereText() {}
@@ -34,7 +36,8 @@ public final class WhereText {
     for (String term : text.split(",", -1)) {
       String[] halves = term.split(":", 2);
       if (halves.length < 2) {
-        throw new BadInputException(quote(term) + " does not look like class:car|truck or heading:315..45");
+        throw new BadInputException(
+            quote(term) + " does not look like class:car|truck or heading:315..45");
       }
       int tag = declared(tags, halves[0].strip());
       var wanted = new BitSet();
@@ -51,8 +54,12 @@ public final class WhereText {
     int tag = tags.indexOf(key);
     if (tag < 0) {
       throw new BadInputException(
-          "the dataset has no tag named " + quote(key) + "; it has declared "
-              + (tags.isEmpty() ? "none" : String.join(", ", tags.list().stream().map(Tag::key).toList())));
+          "the dataset has no tag named "
+              + quote(key)
+              + "; it has declared "
+              + (tags.isEmpty()
+                  ? "none"
+                  : String.join(", ", tags.list().stream().map(Tag::key).toList())));
     }
     return tag;
   }
@@ -65,7 +72,12 @@ public final class WhereText {
     } else if (tag.names().contains(option)) {
       wanted.set(1 + tag.names().indexOf(option));
     } else {
-      throw new BadInputException(tag.key() + " has no name " + quote(option) + "; it has " + String.join(", ", tag.names()));
+      throw new BadInputException(
+          tag.key()
+              + " has no name "
+              + quote(option)
+              + "; it has "
+              + String.join(", ", tag.names()));
     }
   }
 
@@ -81,7 +93,8 @@ public final class WhereText {
       throw notAnArc(option);
     }
     if (start.compareTo(end) == 0 || start.subtract(end).compareTo(TURN) == 0) {
-      throw new BadInputException("the arc " + option + " has equal ends; 0..360 holds every angle");
+      throw new BadInputException(
+          "the arc " + option + " has equal ends; 0..360 holds every angle");
     }
     if (start.compareTo(end) < 0) {
       wanted.set(choiceFrom(start), choiceFrom(end));
@@ -96,6 +109,7 @@ public final class WhereText {
   }
 
   private static BadInputException notAnArc(String option) {
-    return new BadInputException(quote(option) + " is neither null nor an arc such as 315..45, with ends from 0 to 360");
+    return new BadInputException(
+        quote(option) + " is neither null nor an arc such as 315..45, with ends from 0 to 360");
   }
 }

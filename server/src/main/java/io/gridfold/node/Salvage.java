@@ -1,10 +1,5 @@
 package io.gridfold.node;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import io.gridfold.reading.Rows;
-import io.gridfold.reading.Tags;
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
 import io.gridfold.api.Service.DatasetInfo;
@@ -14,6 +9,8 @@ import io.gridfold.env.NodeId;
 import io.gridfold.intake.LogFile;
 import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.StoredLedger;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
 import io.gridfold.tile.TileFolders;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +21,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -144,26 +144,53 @@ public final class Salvage {
     return new DatasetInfo(
         one.name(),
         forever ? 0 : Math.max(one.retentionMillis(), other.retentionMillis()),
-        Math.min(one.horizonMillis(), other.horizonMillis()), joined(one.tags(), other.tags())); }
+        Math.min(one.horizonMillis(), other.horizonMillis()),
+        joined(one.tags(), other.tags()));
+  }
 
-/** Forks may have declared tags that do not go together, and then the first one's stay. */
-private static Tags joined(Tags first, Tags other) { try { return first.joinedWith(other); } catch (IllegalArgumentException _) { return first; } }
+  /** Forks may have declared tags that do not go together, and then the first one's stay. */
+  private static Tags joined(Tags first, Tags other) {
+    try {
+      return first.joinedWith(other);
+    } catch (IllegalArgumentException _) {
+      return first;
+    }
+  }
 
-private static Map<String, Tags> tagsOf(Service.Catalog catalog) { return catalog.datasets().stream().collect(Collectors.toMap(DatasetInfo::name, DatasetInfo::tags)); }
+  private static Map<String, Tags> tagsOf(Service.Catalog catalog) {
+    return catalog.datasets().stream()
+        .collect(Collectors.toMap(DatasetInfo::name, DatasetInfo::tags));
+  }
 
-/** Gives a fork's rows the codes of the joined tags. */
-private void readFork(ForkSalvage fork, Consumer<Export.Page> pages, Consumer<Loss> losses) {
- Map<String, Tags> all = tagsOf(catalog());
- Map<String, Tags> own = tagsOf(fork.catalog());
- own.entrySet().removeIf(one -> !all.getOrDefault(one.getKey(), Tags.NONE).includes(one.getValue()));
- var unnamed = new TreeSet<String>();
- fork.read(page -> {
-   Rows rows = page.rows();
-   Tags known = own.getOrDefault(page.dataset(), Tags.NONE);
-   if (IntStream.range(0, rows.size()).map(rows::tag).anyMatch(code -> code != 0 && !known.has(code))) { unnamed.add(page.dataset()); }
-   pages.accept(new Export.Page(page.dataset(), all.getOrDefault(page.dataset(), Tags.NONE).recoded(rows, known)));
- }, losses);
- unnamed.forEach(name -> losses.accept(Loss.uncounted("some readings of " + name + " have tags whose declaration is lost, and are saved without those"))); }
+  /** Gives a fork's rows the codes of the joined tags. */
+  private void readFork(ForkSalvage fork, Consumer<Export.Page> pages, Consumer<Loss> losses) {
+    Map<String, Tags> all = tagsOf(catalog());
+    Map<String, Tags> own = tagsOf(fork.catalog());
+    own.entrySet()
+        .removeIf(one -> !all.getOrDefault(one.getKey(), Tags.NONE).includes(one.getValue()));
+    var unnamed = new TreeSet<String>();
+    fork.read(
+        page -> {
+          Rows rows = page.rows();
+          Tags known = own.getOrDefault(page.dataset(), Tags.NONE);
+          if (IntStream.range(0, rows.size())
+              .map(rows::tag)
+              .anyMatch(code -> code != 0 && !known.has(code))) {
+            unnamed.add(page.dataset());
+          }
+          pages.accept(
+              new Export.Page(
+                  page.dataset(),
+                  all.getOrDefault(page.dataset(), Tags.NONE).recoded(rows, known)));
+        },
+        losses);
+    unnamed.forEach(name ->
+        losses.accept(
+            Loss.uncounted(
+                "some readings of "
+                    + name
+                    + " have tags whose declaration is lost, and are saved without those")));
+  }
 
   /** Hands over the readings, and each thing that had to be left out. */
   public void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {

@@ -13,7 +13,8 @@ import java.util.regex.Pattern;
  */
 public record Tag(String key, List<String> names) {
   public static final int DEGREES = 360;
-  public static final int NULL = 0; public static final int MOST_CHARS = 64;
+  public static final int NULL = 0;
+  public static final int MOST_CHARS = 64;
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,63}");
   private static final List<String> RESERVED =

@@ -5,8 +5,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * The codes of {@link Tags} that a question takes. Each list holds, in order, the numbers at which the
- * verdict changes, and numbers below the first one pass. So [0, 1, 46] passes 1 to 45.
+ * The codes of {@link Tags} that a question takes. Each list holds, in order, the numbers at which
+ * the verdict changes, and numbers below the first one pass. So [0, 1, 46] passes 1 to 45.
  *
  * @param angleEdges of the angle's choice
  * @param combinationEdges of the combination of the lists
@@ -35,7 +35,9 @@ public record Where(List<Integer> angleEdges, List<Integer> combinationEdges) {
 
   private static List<Integer> edges(BitSet passing, int numbers) {
     var edges = new ArrayList<Integer>();
-    for (int at = passing.nextClearBit(0); at >= 0 && at < numbers; at = passing.get(at) ? passing.nextClearBit(at) : passing.nextSetBit(at)) {
+    for (int at = passing.nextClearBit(0);
+        at >= 0 && at < numbers;
+        at = passing.get(at) ? passing.nextClearBit(at) : passing.nextSetBit(at)) {
       edges.add(at);
     }
     return List.copyOf(edges);
