@@ -33,7 +33,15 @@ final class LocalCuts {
   record Ready(
       long cut, TileMap map, PinnedCut pinned, @Nullable CompletableFuture<@Nullable Ready> more) {}
 
+  /** The queries that will share a round. A race only miscounts them. */
+  private static final class Open {
+    final CompletableFuture<@Nullable Ready> future = new CompletableFuture<>();
+    int queries = 1;
+    long lastAtNanos;
+  }
+
   private static final class Awaited {
+    final Open round;
     CompletableFuture<@Nullable Ready> future;
     long cut;
     long sinceNanos;
@@ -42,8 +50,9 @@ final class LocalCuts {
     /** Null until the round has ended. */
     @Nullable TileMap map;
 
-    Awaited(CompletableFuture<@Nullable Ready> future, long nowNanos) {
-      this.future = future;
+    Awaited(Open round, long nowNanos) {
+      this.round = round;
+      future = round.future;
       sinceNanos = nowNanos;
     }
   }
@@ -51,14 +60,14 @@ final class LocalCuts {
   private final Context context;
   private final ReadServer replicas;
   private final LongFunction<@Nullable TileMap> maps;
+  private final Gathering gathering;
   private final Pacer sweeper;
   private final Pacer checker;
   private final Pacer unpinner;
   private final List<Awaited> awaited = new ArrayList<>();
 
-  /** The future of a round that has not begun. It is taken away before that round asks anyone. */
-  private final AtomicReference<@Nullable CompletableFuture<@Nullable Ready>> open =
-      new AtomicReference<>();
+  /** The round that has not begun. It is taken away before that round asks anyone. */
+  private final AtomicReference<@Nullable Open> open = new AtomicReference<>();
 
   /** Pinning costs something for each replica, so the rounds that end at one cut share this. */
   private @Nullable PinnedCut lastPinned;
@@ -70,6 +79,7 @@ final class LocalCuts {
     this.context = context;
     this.replicas = replicas;
     this.maps = maps;
+    gathering = new Gathering(context.nowNanos());
     sweeper = new Pacer(context.loop(), () -> APPLY_NANOS, this::check);
     checker = new Pacer(context.loop(), () -> 0, this::check);
     unpinner = new Pacer(context.loop(), () -> Beat.LOADED_NANOS, () -> lastPinned = null);
@@ -84,23 +94,40 @@ final class LocalCuts {
   /** Ends with the cut of a round that begins after this call, or with null if it has none. */
   CompletableFuture<@Nullable Ready> next() {
     while (true) {
-      CompletableFuture<@Nullable Ready> shared = open.get();
-      if (shared != null) {
-        return shared;
+      if (open.get() instanceof Open shared) {
+        shared.queries++;
+        shared.lastAtNanos = context.nowNanos();
+        return shared.future;
       }
-      var made = new CompletableFuture<@Nullable Ready>();
+      var made = new Open();
       if (open.compareAndSet(null, made)) {
-        context.loop().execute(() -> ask(made));
-        return made;
+        context.loop().execute(() -> gather(made));
+        return made.future;
       }
     }
   }
 
-  private void ask(CompletableFuture<@Nullable Ready> future) {
-    var one = new Awaited(future, context.nowNanos());
+  private void gather(Open round) {
+    long nanos = gathering.waitNanos(context.nowNanos());
+    if (nanos == 0) {
+      ask(round);
+      return;
+    }
+    context
+        .loop()
+        .schedule(
+            nanos,
+            () -> {
+              gathering.onWaited(round.queries, round.lastAtNanos);
+              ask(round);
+            });
+  }
+
+  private void ask(Open round) {
+    var one = new Awaited(round, context.nowNanos());
     awaited.add(one);
     sweeper.later();
-    context.freshness().fresh(() -> open.compareAndSet(future, null), cut -> onCut(one, cut));
+    context.freshness().fresh(() -> open.compareAndSet(round, null), cut -> onCut(one, cut));
   }
 
   private void onCut(Awaited one, long cut) {
@@ -138,7 +165,7 @@ final class LocalCuts {
     TileMap map = one.map;
     if (map == null) {
       if (now - one.sinceNanos > ROUND_NANOS) {
-        open.compareAndSet(one.future, null);
+        open.compareAndSet(one.round, null);
         one.future.complete(null);
       }
       return one.future.isDone();
