@@ -126,7 +126,7 @@ public final class StoreBench {
     var threads = new ArrayList<Thread>();
     for (int i = 0; i < THREADS; i++) {
       int thread = i;
-      threads.add(Thread.ofPlatform().start(() -> run(tiles.stream().filter(t -> t.number / SAMPLE % THREADS == thread).toList())));
+      threads.add(Thread.ofPlatform().start(() -> run(stores, tiles.stream().filter(t -> t.number / SAMPLE % THREADS == thread).toList())));
     }
     for (Thread thread : threads) {
       thread.join();
@@ -138,6 +138,7 @@ public final class StoreBench {
     long[] spells = IntStream.range((int) (UNTIMED / SPELL_MILLIS), SPELL_NANOS.length()).mapToLong(SPELL_NANOS::get).toArray();
     System.out.println("ms of CPU in each " + SPELL_MILLIS + " ms: " + Arrays.toString(Arrays.stream(spells).map(nanos -> nanos / 1_000_000).toArray()));
     System.out.println("slabs " + tiles.stream().map(tile -> ((Version) tile.store.current()).hot().slabs().size()).toList());
+    System.out.printf("pool %d MiB, %d slabs of runs built%n", counters.get("gridfold_hot_bytes") >> 20, counters.get("gridfold_run_slabs_total"));
     System.gc();
     System.out.printf("heap %d MiB, the feed's cars included%n", ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
     long start = System.nanoTime();
@@ -174,7 +175,7 @@ public final class StoreBench {
     divide(box.intersect(high), sorted.subList(middle, sample.size()), tiles - tiles / 2, out);
   }
 
-  static void run(List<Tile> tiles) {
+  static void run(NodeStores stores, List<Tile> tiles) {
     int query = 0;
     long first = FILES.equals("read") ? HISTORY - CHECKPOINT : 0;
     long last = FILES.equals("write") ? HISTORY - CHECKPOINT : HISTORY + LIVE;
@@ -201,6 +202,9 @@ public final class StoreBench {
         }
         if (at % FOLD_MILLIS < step) {
           tile.store.foldTail();
+        }
+        if (tile.number == 0 && at % 100 < step) {
+          stores.hotMemory.tick();
         }
         for (Runnable task; (task = TASKS.get().poll()) != null; ) {
           task.run();

@@ -75,6 +75,8 @@ public final class Run implements Part, RunSource.Stored, Mappable {
   /** What looking for repeats has cost since the filter last changed, in looks at a filter. */
   private final AtomicLong lookUps = new AtomicLong();
 
+  private final AtomicLong searchedLeaves = new AtomicLong();
+
   /** Where a run's bytes are. */
   public interface Source {
     /** For errors. */
@@ -413,6 +415,11 @@ public final class Run implements Part, RunSource.Stored, Mappable {
         }
       }
     }
+  }
+
+  /** Counts the leaves that searches read. */
+  public AtomicLong searchedLeaves() {
+    return searchedLeaves;
   }
 
   long firstSlabNumber() {

@@ -190,6 +190,7 @@ public final class Search {
         enterChildren(batch, cell, scratch.batch(depth + 1));
         emptyIfFull(depth + 1);
       } else {
+        batch.run(cell).searchedLeaves().incrementAndGet();
         walk.scan(current.resume(batch, cell).openLeaf());
       }
     }

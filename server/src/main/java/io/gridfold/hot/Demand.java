@@ -18,7 +18,7 @@ final class Demand {
   /** {@code asked} has the hashes of places that have been asked for once. */
   private record Places(int[] asked, int[] hashes, @Nullable SavedBox[] boxes) {}
 
-  private final int savedBoxes;
+  final HotShape shape;
 
   /** Most of a node's tiles have no slabs, and never need it. */
   private @Nullable Places places;
@@ -34,12 +34,13 @@ final class Demand {
 
   Demand(HotShape shape, Runnable onEarlier) {
     this.onEarlier = onEarlier;
-    savedBoxes = shape.savedBoxes();
+    this.shape = shape;
   }
 
   private Places places() {
     Places known = places;
     if (known == null) {
+      int savedBoxes = shape.savedBoxes();
       known = new Places(new int[8 * savedBoxes], new int[savedBoxes], new SavedBox[savedBoxes]);
       places = known;
     }

@@ -70,6 +70,7 @@ public final class HotIndex {
 
   /** Lets go of its memory, for good. Its versions stay as they are. */
   public void close() {
+    memory.runs.dropAll(demand);
     front = null;
     slabs.close();
     report();
@@ -99,7 +100,8 @@ public final class HotIndex {
         front == null ? Cuts.EVER : front.lastCut(),
         front != null,
         slabs.memoryFromMillis(),
-        demand);
+        demand,
+        memory.runs);
   }
 
   /** Any thread may call it. */

@@ -51,17 +51,33 @@ public final class HotMemory {
   /** A query counts as recent for one to two times so many ticks. */
   private static final int TICKS_AN_ERA = 300;
 
+  /**
+   * The slabs of runs are sure of one part in so many. A hundredth of the rows, in runs, would
+   * otherwise take a third of a search.
+   */
+  private static final int RUNS_ONE_IN = 16;
+
   /** What the indexes count. */
   record Counters(
-      LongConsumer bytes, LongConsumer splits, LongConsumer drops, LongConsumer loads) {}
+      LongConsumer bytes,
+      LongConsumer splits,
+      LongConsumer drops,
+      LongConsumer loads,
+      LongConsumer runSlabs) {}
 
   final BlockPool pool;
   final Executor background;
   final Counters counters;
+  final RunIndexes runs;
   private final long mostHeapBytes;
   private final Map<HotIndex, Use> uses = new LinkedHashMap<>();
   private long poolBytes;
   private long heapBytes;
+
+  /** The parts of those two that the slabs of runs take. */
+  private long runPoolBytes;
+
+  private long runHeapBytes;
   private long frontBytes;
   private long unsavedBytes;
   private int fronts;
@@ -92,7 +108,10 @@ public final class HotMemory {
             meters.counter(
                 "gridfold_slab_drops_total", "Groups of bins that were dropped from memory"),
             meters.counter(
-                "gridfold_slab_loads_total", "Ranges of bins that were loaded from files"));
+                "gridfold_slab_loads_total", "Ranges of bins that were loaded from files"),
+            meters.counter(
+                "gridfold_run_slabs_total", "Segments that were given a slab in memory"));
+    runs = new RunIndexes(this);
   }
 
   void onSplits(int splits) {
@@ -135,6 +154,30 @@ public final class HotMemory {
     }
   }
 
+  synchronized void reportRuns(long inPool, long onHeap) {
+    poolBytes += inPool - runPoolBytes;
+    heapBytes += onHeap - runHeapBytes;
+    runPoolBytes = inPool;
+    runHeapBytes = onHeap;
+    counters.bytes.accept(poolBytes);
+  }
+
+  /** The slabs of runs may take their share, and up to a quarter while loads could have that. */
+  synchronized boolean hasRoomForRuns(long bytes) {
+    return allowed
+        && (fitRuns(bytes, RUNS_ONE_IN)
+            || (fitRuns(bytes, 4) && missing.isEmpty() && bytes <= spareBytes()));
+  }
+
+  synchronized boolean wantsRoomFromRuns() {
+    return !fitRuns(0, RUNS_ONE_IN) && spareBytes() <= 0;
+  }
+
+  private boolean fitRuns(long moreBytes, int oneIn) {
+    return runPoolBytes + moreBytes <= pool.capacityBytes / oneIn
+        && runHeapBytes <= mostHeapBytes / oneIn;
+  }
+
   private void noteMissing(HotIndex index, @Nullable Missing bins) {
     missing.values().removeIf(some -> some.remove(index) != null && some.isEmpty());
     if (bins != null) {
@@ -149,7 +192,12 @@ public final class HotMemory {
   }
 
   /** Call it ten times a second. A tile that is no longer written has nothing else to wake it. */
-  public synchronized void tick() {
+  public void tick() {
+    runs.tick();
+    tickIndexes();
+  }
+
+  private synchronized void tickIndexes() {
     if (++ticks % TICKS_AN_ERA == 0) {
       usableBytes = pool.capacityBytes;
       List.copyOf(uses.keySet()).forEach(index -> index.wake.run());

@@ -1,10 +1,11 @@
 package io.gridfold.store;
 
-import io.gridfold.cell.Part;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Hold;
+import io.gridfold.hot.RunIndex;
 import io.gridfold.reading.Box;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -75,13 +76,15 @@ final class Segments extends AbstractList<Segment> {
     }
   }
 
-  /** Adds the runs whose times overlap a box's. */
-  void addDuring(Box box, List<Part> parts) {
+  /** The runs whose times overlap a box's. */
+  List<RunIndex> during(Box box) {
+    var runs = new ArrayList<RunIndex>();
     for (int i = 0; i < fromMillis.length; i++) {
       if (fromMillis[i] < box.untilMillis() && untilMillis[i] > box.fromMillis()) {
-        parts.add(all.get(i).run());
+        runs.add(all.get(i).index());
       }
     }
+    return runs;
   }
 
   /** Leaves out the first segments, for as long as they end by a time. */

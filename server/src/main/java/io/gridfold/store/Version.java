@@ -65,7 +65,6 @@ record Version(
       return;
     }
     var parts = new ArrayList<Part>(tails.side());
-    segments.addDuring(walk.box(), parts);
     boolean passing = hot.hasFront() && tails.waitingRows() <= tailRows;
     tails.forEachWaiting((tail, first) -> {
       if (first > 0 || passing) {
@@ -75,7 +74,7 @@ record Version(
       }
     });
     segments.read(() -> {
-      hot.offer(walk);
+      hot.offer(walk, segments.during(walk.box()), parts);
       if (!parts.isEmpty()) {
         Search.offer(parts, walk, totalsCache);
       }
@@ -141,7 +140,7 @@ record Version(
     var totals = new Totals(1);
     Walk walk = Walk.of(box, Buckets.of(box), totals);
     var parts = new ArrayList<Part>();
-    segments.addDuring(box, parts);
+    segments.during(box).forEach(index -> parts.add(index.run));
     parts.removeIf(part -> part.lastCut() <= sinceCut);
     tails.side().forEach(tail -> tail.offer(0, walk));
     tails.forEachWaiting((tail, first) -> tail.offer(first, walk));
