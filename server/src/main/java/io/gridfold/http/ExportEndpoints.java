@@ -1,24 +1,37 @@
 package io.gridfold.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
 import io.gridfold.input.BackupWriter;
-import io.gridfold.input.CsvExport;
+import io.gridfold.input.BadInputException;
 import io.gridfold.input.CsvStream;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Cuts;
+import io.gridfold.reading.Hours;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.Scan;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@code readings} and {@code backup}. One page is fetched while the one before is printed
  * and sent, so a stream holds two however slowly it is read.
  */
 record ExportEndpoints(Service service) {
-  static final List<String> PARAMETERS = Scope.withRegions(List.of("bbox", "from", "to", "tz"));
+  static final List<String> PARAMETERS =
+      Scope.withRegions(List.of("bbox", "from", "to", "tz", "sensor"));
+  static final List<String> BACKUP_PARAMETERS = List.of("since", "part", "cut");
+  private static final Pattern PART = Pattern.compile("([0-9]{1,9})/([0-9]{1,9})");
 
   /** A stream's share is taken at its start, since a refusal in the middle would break it. */
   private static final int STREAM_BYTES = 4 << 20;
@@ -28,48 +41,82 @@ record ExportEndpoints(Service service) {
       byte[] start,
       Function<Export.Page, byte[]> page,
       Supplier<byte[]> end,
-      byte[] brokenStart,
-      byte[] brokenEnd) {}
+      Supplier<byte[]> brokenEnd) {}
 
   void readings(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
     Scope scope = Scope.parse(exchange, service, parameters);
     List<Box> boxes =
         scope.area().boxes(TimeRange.parse(parameters, parameters.nowMillis(service)));
+    Scan scan = Scan.of(scope.selection()).ofSensor(sensor(parameters));
     exchange.permit.claim(scope, 1);
     scope.lease(exchange.lease);
 
     open(
         exchange,
         "an export",
-        () -> service.export(dataset, boxes, scope.selection()),
+        () -> service.export(dataset, boxes, scan),
         catalog -> {
           scope.tags().requireUnchanged();
           var csv = new CsvStream(Objects.requireNonNull(catalog.tags(dataset)));
           return new Form(
               "text/csv; charset=utf-8",
               new byte[0],
-              page -> csv.page(page.rows()),
+              page -> csv.page(page.rows(), System.nanoTime()),
               csv::end,
-              CsvExport.brokenStart(),
-              CsvExport.brokenEnd());
+              csv::brokenEnd);
         });
   }
 
-  void backup(Exchange exchange) {
+  private static @Nullable String sensor(Parameters parameters) {
+    String sensor = parameters.get("sensor");
+    if (sensor != null
+        && (sensor.isEmpty() || sensor.getBytes(UTF_8).length > Rows.MAX_SENSOR_BYTES)) {
+      throw HttpError.badRequest("sensor must have 1 to " + Rows.MAX_SENSOR_BYTES + " bytes");
+    }
+    return sensor;
+  }
+
+  private static OptionalLong cut(Parameters parameters, String name) {
+    String text = parameters.get(name);
+    if (text != null && !text.matches("[0-9]{1,18}")) {
+      throw HttpError.badRequest(
+          name + " must be a cut's number, but got " + BadInputException.quote(text));
+    }
+    return text == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(text));
+  }
+
+  private static Hours part(String text) {
+    Matcher numbers = PART.matcher(text);
+    if (!numbers.matches()) {
+      throw HttpError.badRequest(
+          "part must look like 3/12, but got " + BadInputException.quote(text));
+    }
+    try {
+      return new Hours(Integer.parseInt(numbers.group(1)), Integer.parseInt(numbers.group(2)));
+    } catch (IllegalArgumentException e) {
+      throw HttpError.badRequest(String.valueOf(e.getMessage()));
+    }
+  }
+
+  void backup(Exchange exchange, Parameters parameters) {
+    Scan scan =
+        Scan.ALL
+            .since(cut(parameters, "since").orElse(Cuts.EVER))
+            .during(parameters.get("part") instanceof String text ? part(text) : null);
+    OptionalLong cut = cut(parameters, "cut");
     open(
         exchange,
         "a backup",
-        service::exportAll,
+        () -> service.exportAll(scan, cut),
         catalog -> {
-          var writer = new BackupWriter(catalog);
+          var writer = new BackupWriter(catalog, scan.mayRepeat());
           return new Form(
               "application/octet-stream",
               writer.start(),
               page -> writer.page(page.dataset(), page.rows()),
               writer::end,
-              new byte[0],
-              new byte[0]);
+              () -> new byte[0]);
         });
   }
 
@@ -102,7 +149,7 @@ record ExportEndpoints(Service service) {
                               + Usage.describe(exchange.request));
                   Form form = forms.apply(export.catalog());
                   exchange.replyHeaders.set("Gridfold-Cut", export.catalog().cut());
-                  exchange.markFailureWith(form.brokenStart());
+                  exchange.markFailureWith(form.brokenEnd().get());
                   exchange.startStream(form.type());
                   exchange.stream(form.start(), () -> send(exchange, export, form, first));
                 }));
@@ -119,9 +166,7 @@ record ExportEndpoints(Service service) {
         2L * page.get().rows().heapBytes(),
         () -> form.page().apply(page.get()),
         bytes -> {
-          if (bytes.length > 0) {
-            exchange.markFailureWith(form.brokenEnd());
-          }
+          exchange.markFailureWith(form.brokenEnd().get());
           exchange.stream(
               bytes, () -> exchange.await(following, next -> send(exchange, export, form, next)));
         });

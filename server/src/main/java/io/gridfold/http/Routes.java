@@ -75,7 +75,7 @@ final class Routes {
         new Route(POST, "/v1/bootstrap", ADMIN, NONE, (e, _) -> admin.bootstrap(e)),
         new Route(POST, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::drain),
         new Route(DELETE, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::cancelDrain),
-        new Route(GET, "/v1/backup", ADMIN, NONE, (e, _) -> exports.backup(e)),
+        new Route(GET, "/v1/backup", ADMIN, ExportEndpoints.BACKUP_PARAMETERS, exports::backup),
         new Route(
                 POST,
                 "/v1/restores",

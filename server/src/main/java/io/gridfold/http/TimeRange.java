@@ -5,9 +5,15 @@ import static io.gridfold.input.BadInputException.quote;
 import io.gridfold.reading.Box;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.Map;
 
 /** A query's {@code from <= time < to}. With no upper bound, the end is {@link Box#FOREVER}. */
-record TimeRange(long fromMillis, long toMillis) {
+public record TimeRange(long fromMillis, long toMillis) {
+  /** Reads {@code from}, {@code to} and {@code tz} for a command, as a query's are read. */
+  public static TimeRange of(Map<String, String> parameters, long nowMillis) {
+    return parse(new Parameters("", parameters), nowMillis);
+  }
+
   static TimeRange parse(Parameters parameters, long nowMillis) {
     String from = parameters.get("from");
     String to = parameters.get("to");

@@ -116,9 +116,12 @@ final class Usage {
     return !counts.isEmpty();
   }
 
-  /** The method and URL as plain text. Only for a request whose parameters have been checked. */
+  /**
+   * The method and URL as plain text, without any sensor. Only for a request whose parameters have
+   * been checked.
+   */
   static String describe(HttpRequest request) {
-    String url = request.uri();
+    String url = request.uri().replaceAll("([?&;]sensor=)[^&]*", "$1...");
     String shown = url.length() > URL_CHARS ? url.substring(0, URL_CHARS) + "..." : url;
     return request.method() + " " + shown.replaceAll("[^!-~]", "?");
   }

@@ -91,7 +91,7 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
         service.datasets(),
         all -> {
           Integer found = all.ids().get(write.dataset());
-          if (found == null || !(id.equals(found.toString()) || id.equals(StoredReadings.ANY_ID))) {
+          if (found == null || !id.equals(found.toString())) {
             throw new HttpError(
                 HttpError.Code.NOT_FOUND,
                 "the dataset " + write.dataset() + " was deleted during the restore");

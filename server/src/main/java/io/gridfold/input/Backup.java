@@ -23,6 +23,12 @@ public final class Backup {
   /** A dataset's 32-bit place in the catalog, then rows as {@code RowsCodec} writes them. */
   static final byte PAGE = 'P';
 
+  /**
+   * Only in a part of a backup, just before the catalog: each dataset's 32-bit id, in the catalog's
+   * order. So no part is taken for a whole backup.
+   */
+  static final byte PART = 'I';
+
   /** Empty. */
   static final byte END = 'E';
 

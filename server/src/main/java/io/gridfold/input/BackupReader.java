@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,7 +28,17 @@ public final class BackupReader {
   private final Service.Catalog catalog;
   private long position;
 
+  /** For a whole backup. */
   public BackupReader(InputStream in) throws IOException {
+    this(in, false);
+  }
+
+  /** For a part, whose catalog has the datasets' ids. */
+  public static BackupReader ofPart(InputStream in) throws IOException {
+    return new BackupReader(in, true);
+  }
+
+  private BackupReader(InputStream in, boolean part) throws IOException {
     this.in = in;
     byte[] magic = Backup.MAGIC.getBytes(StandardCharsets.UTF_8);
     if (!Arrays.equals(magic, in.readNBytes(magic.length))) {
@@ -42,12 +53,20 @@ public final class BackupReader {
               + ", and this Gridfold reads versions up to "
               + Backup.TAGGED_VERSION);
     }
-    Frame first = frame();
+    Frame ids = frame();
+    if (part != (ids.kind() == Backup.PART)) {
+      throw new BadInputException(
+          part
+              ? "this is no part of a backup"
+              : "this is only a part of a backup; 'gridfold backup --to' gathers those");
+    }
+    Frame first = part ? frame() : ids;
     if (first.kind() != Backup.CATALOG) {
       throw damaged("it does not start with a catalog");
     }
     try {
-      catalog = readCatalog(ByteBuffer.wrap(first.body()), version == Backup.TAGGED_VERSION);
+      var read = readCatalog(ByteBuffer.wrap(first.body()), version == Backup.TAGGED_VERSION);
+      catalog = part ? withIds(read, ByteBuffer.wrap(ids.body())) : read;
     } catch (BufferUnderflowException e) {
       throw damaged("its catalog ends early");
     }
@@ -105,6 +124,12 @@ public final class BackupReader {
               Tags.parse(new String(tags, StandardCharsets.UTF_8))));
     }
     return new Service.Catalog(cut, List.copyOf(datasets));
+  }
+
+  private static Service.Catalog withIds(Service.Catalog read, ByteBuffer body) {
+    var ids = new HashMap<String, Integer>();
+    read.datasets().forEach(dataset -> ids.put(dataset.name(), body.getInt()));
+    return new Service.Catalog(read.cut(), read.datasets(), ids);
   }
 
   private Frame frame() throws IOException {

@@ -17,9 +17,15 @@ import java.util.zip.CRC32C;
 public final class BackupWriter {
   private final Service.Catalog catalog;
   private final List<String> names;
+  private final boolean part;
   private final CRC32C checksum = new CRC32C();
 
   public BackupWriter(Service.Catalog catalog) {
+    this(catalog, false);
+  }
+
+  public BackupWriter(Service.Catalog catalog, boolean part) {
+    this.part = part;
     this.catalog = catalog;
     names = catalog.datasets().stream().map(Service.DatasetInfo::name).toList();
   }
@@ -40,6 +46,11 @@ public final class BackupWriter {
     var out = new ByteArrayOutputStream();
     out.writeBytes(Backup.MAGIC.getBytes(StandardCharsets.UTF_8));
     out.write(tagBytes > 0 ? Backup.TAGGED_VERSION : Backup.PLAIN_VERSION);
+    if (part) {
+      ByteBuffer ids = frame(Backup.PART, Integer.BYTES * names.size());
+      names.forEach(name -> ids.putInt(catalog.ids().getOrDefault(name, 0)));
+      out.writeBytes(seal(ids));
+    }
     out.writeBytes(seal(frame(Backup.CATALOG, body.position()).put(body.flip())));
     return out.toByteArray();
   }

@@ -15,9 +15,6 @@ public final class StoredReadings {
   /** The {@code Content-Type} of a write of them. */
   public static final String CSV_TYPE = "text/csv; readings=stored";
 
-  /** Stands for the id of a dataset where a node of 0.4.0, which names none, has listed it. */
-  public static final String ANY_ID = "existing";
-
   private static final String RESTORED_CSV_TYPE = CSV_TYPE + "; dataset=";
 
   private static final Pattern PARAMETER = Pattern.compile("(?i); *+readings=stored *+(;|$)");

@@ -1,6 +1,7 @@
 package io.gridfold.cli.admin;
 
 import io.gridfold.cli.data.ClusterOptions;
+import io.gridfold.cli.data.Confirmation;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.Query;
 import java.io.IOException;

@@ -10,24 +10,36 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
-/** Saves the cluster's backup stream, and checks it on the way. */
-@Command(name = "backup", description = "Save every dataset at one cut, while the cluster runs.")
+/**
+ * Saves the cluster's backup stream in a file, and checks it on the way; or adds to a repository.
+ */
+@Command(
+    name = "backup",
+    sortOptions = false,
+    description = "Save every dataset at one cut, while the cluster runs.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class BackupCommand implements Callable<Integer> {
   private static final Service.Catalog NOTHING = new Service.Catalog(0, List.of());
 
   @Parameters(
+      arity = "0..1",
       paramLabel = "FILE",
       description = "Appears only when whole; .gz compresses; - is standard output.")
   private Path file;
@@ -37,12 +49,29 @@ public final class BackupCommand implements Callable<Integer> {
       description = "Replace FILE even if it is no backup, or holds what this cluster lacks.")
   private boolean overwrite;
 
+  @Mixin private RepositoryBackup repository;
   @Mixin private ClusterOptions cluster;
+  @Spec private CommandSpec spec;
 
   private String summary = "";
 
   @Override
   public Integer call() throws IOException {
+    if ((file == null) != repository.isAsked()) {
+      throw new ParameterException(spec.commandLine(), "give either FILE or --to");
+    }
+    if (repository.isAsked()) {
+      repository.run(cluster);
+      return 0;
+    }
+    for (OptionSpec option : Objects.requireNonNull(spec.mixins().get("repository")).options()) {
+      if (spec.commandLine().getParseResult().hasMatchedOption(option.longestName())) {
+        throw new ParameterException(spec.commandLine(), option.longestName() + " needs --to");
+      }
+    }
+    if (file.startsWith("s3:") || Files.isDirectory(file)) {
+      throw new ParameterException(spec.commandLine(), "name a repository with --to");
+    }
     FileType type = FileType.of(file);
     if (type.isWellKnown()) {
       throw new IOException(

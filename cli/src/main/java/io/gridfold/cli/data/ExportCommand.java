@@ -25,6 +25,9 @@ import picocli.CommandLine.Option;
 public final class ExportCommand implements Callable<Integer> {
   @Mixin private SelectionOptions selection;
 
+  @Option(names = "--sensor", paramLabel = "ID", description = "Only this sensor's readings.")
+  private @Nullable String sensor;
+
   @Option(
       names = "--format",
       description =
@@ -62,7 +65,11 @@ public final class ExportCommand implements Callable<Integer> {
         Saver.isStream(output) && format.needsBreakMark()
             ? (in, out) -> stream(client, format, in, out)
             : (in, out) -> copy(client, format, in, out);
-    Saver.save(() -> client.export(selection.query()), output, copy, keepsOld);
+    Saver.save(
+        () -> client.export(SelectionOptions.with(selection.query(), "sensor", sensor)),
+        output,
+        copy,
+        keepsOld);
     if (!Saver.isStream(output)) {
       FileStamp.putIfSmall(output);
     }

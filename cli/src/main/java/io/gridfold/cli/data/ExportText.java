@@ -60,9 +60,27 @@ final class ExportText {
   static void write(ExportFormat format, Tags tags, InputStream csv, OutputStream out)
       throws IOException {
     if (format == ExportFormat.CSV) {
-      csv.transferTo(out);
+      copyWithoutEmptyLines(csv, out);
     } else {
       print(format, new Source(InputFormat.CSV, tags, csv, _ -> {}), out);
+    }
+  }
+
+  /** A node sends those only to keep the connection alive. */
+  private static void copyWithoutEmptyLines(InputStream csv, OutputStream out) throws IOException {
+    byte[] bytes = new byte[1 << 16];
+    boolean quoted = false;
+    byte last = 0;
+    for (int length = csv.read(bytes); length >= 0; length = csv.read(bytes)) {
+      int kept = 0;
+      for (int at = 0; at < length; at++) {
+        quoted ^= bytes[at] == '"';
+        if (bytes[at] != '\n' || last != '\n' || quoted) {
+          last = bytes[at];
+          bytes[kept++] = last;
+        }
+      }
+      out.write(bytes, 0, kept);
     }
   }
 

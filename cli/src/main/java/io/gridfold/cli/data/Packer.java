@@ -4,30 +4,31 @@ import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** Repacks a backup's pages into full batches for an {@link Uploader}. One thread uses it. */
 final class Packer {
   private final Uploader uploader;
   private final UnaryOperator<String> idOfDataset;
-  private final Map<String, Tags> tags;
+  private Tags tags = Tags.NONE;
   private String dataset = "";
   private RowsBuilder batch = new RowsBuilder(0);
 
-  Packer(Uploader uploader, UnaryOperator<String> idOfDataset, Map<String, Tags> tags) {
-    this.tags = tags;
+  Packer(Uploader uploader, UnaryOperator<String> idOfDataset) {
     this.idOfDataset = idOfDataset;
     this.uploader = uploader;
   }
 
-  void add(String pageDataset, Rows rows) {
-    if (!pageDataset.equals(dataset)) {
+  void add(String pageDataset, Tags pageTags, Rows rows) {
+    if (!pageDataset.equals(dataset) || !pageTags.equals(tags)) {
       send();
+      tags = pageTags;
       dataset = pageDataset;
     }
-    for (int row = 0; row < rows.size(); row++) {
-      batch.add(rows, row);
+    for (int row = 0; row < rows.size(); ) {
+      int until = Math.min(rows.size(), row + Uploader.BATCH_ROWS - batch.size());
+      batch.add(rows, row, until);
+      row = until;
       if (batch.size() == Uploader.BATCH_ROWS) {
         send();
       }
@@ -42,10 +43,7 @@ final class Packer {
 
   private void send() {
     uploader.send(
-        dataset,
-        tags.getOrDefault(dataset, Tags.NONE),
-        batch.build(),
-        StoredReadings.restoredInto(idOfDataset.apply(dataset)));
+        dataset, tags, batch.build(), StoredReadings.restoredInto(idOfDataset.apply(dataset)));
     batch = new RowsBuilder(batch.size());
   }
 }

@@ -1,25 +1,26 @@
 package io.gridfold.cli.data;
 
-import io.gridfold.api.Service;
+import io.gridfold.cli.repository.Repository;
+import io.gridfold.cli.repository.StoreOptions;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
-import io.gridfold.input.BackupReader;
 import io.gridfold.input.BadInputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Checks a whole backup, then writes its readings, so the cluster's size is no matter. */
+/** Writes a backup's readings as any client would, so the cluster's size is no matter. */
 @Command(
     name = "restore",
     sortOptions = false,
@@ -27,8 +28,18 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class RestoreCommand implements Callable<Integer> {
 
-  @Parameters(paramLabel = "FILE", description = "What 'gridfold backup' wrote.")
-  private Path file;
+  @Parameters(
+      paramLabel = "BACKUP",
+      description = "What 'gridfold backup' wrote: a file, a folder or s3://BUCKET/PREFIX.")
+  private String backup;
+
+  @Option(
+      names = "--cut",
+      paramLabel = "N",
+      description = "Which of a repository's backups. Default: the newest.")
+  private @Nullable Long cut;
+
+  @Mixin private RestoreChoice choice;
 
   @Option(
       names = "--merge",
@@ -41,31 +52,48 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Give new datasets no retention, so that none of their readings is too old.")
   private boolean noRetention;
 
-  @Option(names = "--dry-run", description = "Check the file and store nothing.")
+  @Option(names = "--dry-run", description = "Check the backup and store nothing.")
   private boolean dryRun;
 
   @Option(names = "--parallel", paramLabel = "N", description = "Requests in flight. Default: 8.")
   private int parallel = Uploader.IN_FLIGHT;
 
+  @Mixin private StoreOptions store;
   @Mixin private ClusterOptions cluster;
 
   @Override
   public Integer call() throws IOException {
-    if (Saver.isStream(file)) {
-      throw new IOException(
-          file + " must be a regular file, since it is checked before it is loaded");
+    if (StoreOptions.namesRepository(backup)) {
+      try (Repository repository = store.open(backup)) {
+        var manifest = repository.find(cut == null ? OptionalLong.empty() : OptionalLong.of(cut));
+        restore(new RepositoryReadings(repository, manifest, choice));
+      }
+    } else if (cut != null) {
+      throw new IOException("--cut needs a repository, and " + backup + " is none");
+    } else {
+      restore(new FileReadings(Path.of(backup), choice));
     }
+    return 0;
+  }
+
+  private void restore(SavedReadings saved) throws IOException {
     if (dryRun) {
       boolean asks = merge || cluster.namesNodes();
-      check(asks ? Retention.ofAll(cluster.connect()) : Map.of()).requireSomeKept();
-      return 0;
+      RestorePlan plan = plan(saved, asks ? Retention.ofAll(cluster.connect()) : Map.of());
+      saved.verify();
+      plan.requireSomeKept();
+    } else {
+      load(saved);
     }
+    saved.requireWhole();
+  }
+
+  private void load(SavedReadings saved) throws IOException {
     try (var uploader = Uploader.connect(cluster, parallel, Duration.ofMinutes(10))) {
       Gridfold client = uploader.cluster();
       Listing before = Listing.of(client);
-      RestorePlan plan = check(before.retentions());
-      var source = new Sources(List.of(file));
-      try (var progress = new Progress(uploader::acknowledgedRows, source::shareRead)) {
+      RestorePlan plan = plan(saved, before.retentions());
+      try (var progress = new Progress(uploader::acknowledgedRows, saved::shareRead)) {
         // A dataset may have been deleted during the check, or a feed may have created one.
         Listing checked = list(client);
         checked.requireSame(plan.merged(), before);
@@ -78,10 +106,8 @@ public final class RestoreCommand implements Callable<Integer> {
         requireRetentions(missing, made);
         plan.tags.forEach(
             (dataset, tags) -> persist(() -> DeclaredTags.add(client, dataset, tags)));
-        var packer = new Packer(uploader, made::id, plan.tags);
-        try (var in = source.open(file)) {
-          new BackupReader(in).forEachPage(page -> packer.add(page.dataset(), page.rows()));
-        }
+        var packer = new Packer(uploader, made::id);
+        saved.load(packer, made);
         packer.flush();
         list(client).requireSame(plan.datasets(), made);
         uploader.requireSomeStored();
@@ -91,34 +117,17 @@ public final class RestoreCommand implements Callable<Integer> {
             e.getMessage() + "\nRun the restore again with --merge to finish.", e);
       }
     }
-    return 0;
   }
 
-  /** Reads the whole file, and says what restoring it would leave out. */
-  private RestorePlan check(Map<String, Retention> existing) throws IOException {
-    var source = new Sources(List.of(file));
-    var rows = new AtomicLong();
-    try (var progress = new Progress(rows::get, source::shareRead);
-        var in = source.open(file)) {
-      var reader = new BackupReader(in);
-      Service.Catalog catalog = reader.catalog();
-      var plan =
-          new RestorePlan(catalog, existing, merge, !noRetention, System.currentTimeMillis());
-      reader.forEachPage(page -> {
-        rows.addAndGet(page.rows().size());
-        plan.count(page);
-      });
-      Progress.say(
-          "Checked %s at cut %d: %s."
-              .formatted(
-                  Progress.count(catalog.datasets().size(), "dataset"),
-                  catalog.cut(),
-                  progress.summary()));
-      plan.notes().forEach(Progress::say);
-      return plan;
-    } catch (BadInputException | IOException e) {
-      throw new IOException(file + ": " + e.getMessage() + ". Nothing was restored.", e);
-    }
+  /** Also says what restoring would leave out. */
+  private RestorePlan plan(SavedReadings saved, Map<String, Retention> existing)
+      throws IOException {
+    boolean setsRetention = !noRetention && !choice.renames();
+    RestorePlan plan =
+        saved.plan(catalog ->
+            new RestorePlan(catalog, existing, merge, setsRetention, System.currentTimeMillis()));
+    plan.notes().forEach(Progress::say);
+    return plan;
   }
 
   /** A dataset is born with its retention, since a merge after an interruption gives it none. */

@@ -1,8 +1,8 @@
 package io.gridfold.cli.data;
 
-import io.gridfold.api.Export;
 import io.gridfold.api.Service;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -70,14 +70,22 @@ final class RestorePlan {
     }
   }
 
-  void count(Export.Page page) {
-    Target target = Objects.requireNonNull(targets.get(page.dataset()));
-    target.rows += page.rows().size();
-    if (!target.retention.isForever()) {
-      long horizonMillis = nowMillis - target.retention.millis();
-      for (int row = 0; row < page.rows().size(); row++) {
-        target.tooOld += page.rows().timeMillis()[row] < horizonMillis ? 1 : 0;
-      }
+  void count(String dataset, Rows rows) {
+    Target target = Objects.requireNonNull(targets.get(dataset));
+    for (int row = 0; row < rows.size(); row++) {
+      count(target, 1, rows.timeMillis()[row]);
+    }
+  }
+
+  /** For rows of which only the latest time is known. */
+  void count(String dataset, long rows, long latestMillis) {
+    count(Objects.requireNonNull(targets.get(dataset)), rows, latestMillis);
+  }
+
+  private void count(Target target, long rows, long latestMillis) {
+    target.rows += rows;
+    if (!target.retention.isForever() && latestMillis < nowMillis - target.retention.millis()) {
+      target.tooOld += rows;
     }
   }
 

@@ -1,7 +1,7 @@
 package io.gridfold.cli.recover;
 
 import io.gridfold.api.Service;
-import io.gridfold.cli.admin.Confirmation;
+import io.gridfold.cli.data.Confirmation;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Loss;

@@ -1,4 +1,4 @@
-package io.gridfold.cli.admin;
+package io.gridfold.cli.data;
 
 import picocli.CommandLine.Option;
 

@@ -1,0 +1,83 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.api.Service;
+import io.gridfold.input.BackupReader;
+import io.gridfold.input.BadInputException;
+import io.gridfold.reading.Rows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** A single backup file, which is checked whole before any of it is loaded. */
+final class FileReadings implements SavedReadings {
+  private final Path file;
+  private final RestoreChoice choice;
+  private final Sources loaded;
+
+  FileReadings(Path file, RestoreChoice choice) throws IOException {
+    if (Saver.isStream(file)) {
+      throw new IOException(
+          file + " must be a regular file, since it is checked before it is loaded");
+    }
+    this.file = file;
+    this.choice = choice;
+    loaded = new Sources(List.of(file));
+  }
+
+  @Override
+  public RestorePlan plan(Function<Service.Catalog, RestorePlan> planner) throws IOException {
+    var source = new Sources(List.of(file));
+    var rows = new AtomicLong();
+    try (var progress = new Progress(rows::get, source::shareRead);
+        var in = source.open(file)) {
+      var reader = new BackupReader(in);
+      Service.Catalog catalog = reader.catalog();
+      RestorePlan plan = planner.apply(choice.of(catalog));
+      forEachChosen(
+          reader,
+          (dataset, page) -> {
+            rows.addAndGet(page.size());
+            plan.count(dataset, page);
+          });
+      Progress.say(
+          "Checked %s at cut %d: %s."
+              .formatted(
+                  Progress.count(plan.datasets().size(), "dataset"),
+                  catalog.cut(),
+                  progress.summary()));
+      return plan;
+    } catch (BadInputException | IOException e) {
+      throw new IOException(file + ": " + e.getMessage() + ". Nothing was restored.", e);
+    }
+  }
+
+  @Override
+  public void load(Packer packer, Listing cluster) throws IOException {
+    try (var in = loaded.open(file)) {
+      var reader = new BackupReader(in);
+      Service.Catalog catalog = choice.of(reader.catalog());
+      forEachChosen(
+          reader,
+          (dataset, rows) ->
+              packer.add(dataset, Objects.requireNonNull(catalog.tags(dataset)), rows));
+    }
+  }
+
+  private void forEachChosen(BackupReader reader, BiConsumer<String, Rows> sink)
+      throws IOException {
+    reader.forEachPage(page -> {
+      if (choice.takes(page.dataset())) {
+        sink.accept(choice.nameOf(page.dataset()), choice.of(page.rows(), 0));
+      }
+    });
+  }
+
+  @Override
+  public double shareRead() {
+    return loaded.shareRead();
+  }
+}

@@ -1,0 +1,98 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.api.Service;
+import io.gridfold.http.TimeRange;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.StoredRows;
+import java.util.HashMap;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Which of a backup's readings to restore, and under which name, as a picocli mixin. */
+final class RestoreChoice {
+  @Option(names = "--dataset", paramLabel = "NAME", description = "Only this one. Default: all.")
+  private @Nullable String dataset;
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      description = "RFC 3339, epoch milliseconds, or such as now-7d. Default: 1970.")
+  private @Nullable String from;
+
+  @Option(names = "--to", paramLabel = "TIME", description = "Not included. Default: no bound.")
+  private @Nullable String to;
+
+  @Option(
+      names = "--tz",
+      paramLabel = "ZONE",
+      description = "Days, and times with no zone, are this zone's.")
+  private @Nullable String tz;
+
+  @Option(
+      names = "--as",
+      paramLabel = "NAME",
+      description = "Restore the dataset under this name, with no retention.")
+  private @Nullable String newName;
+
+  private @Nullable TimeRange times;
+
+  boolean renames() {
+    return newName != null;
+  }
+
+  boolean takes(String saved) {
+    return dataset == null || dataset.equals(saved);
+  }
+
+  String nameOf(String saved) {
+    return Objects.requireNonNullElse(newName, saved);
+  }
+
+  TimeRange times() {
+    if (times == null) {
+      var given = new HashMap<String, String>();
+      given.compute("from", (_, _) -> from);
+      given.compute("to", (_, _) -> to);
+      given.compute("tz", (_, _) -> tz);
+      TimeRange range = TimeRange.of(given, System.currentTimeMillis());
+      times = to == null ? new TimeRange(range.fromMillis(), Box.FOREVER) : range;
+    }
+    return times;
+  }
+
+  /** The chosen ones of a backup's datasets, under their new names. */
+  Service.Catalog of(Service.Catalog saved) {
+    var _ = times();
+    var chosen = saved.datasets().stream().filter(one -> takes(one.name())).toList();
+    if ((dataset != null || renames()) && chosen.size() != 1) {
+      throw new IllegalArgumentException(
+          "--dataset must name one of the backup's datasets, which are: "
+              + saved.datasets().stream()
+                  .map(Service.DatasetInfo::name)
+                  .collect(Collectors.joining(", ")));
+    }
+    return new Service.Catalog(
+        saved.cut(),
+        chosen.stream()
+            .map(one ->
+                new Service.DatasetInfo(
+                    nameOf(one.name()), one.retentionMillis(), one.horizonMillis(), one.tags()))
+            .toList());
+  }
+
+  /** The chosen ones of some rows, without any before a time. */
+  Rows of(Rows rows, long leastMillis) {
+    long fromMillis = Math.max(leastMillis, times().fromMillis());
+    long untilMillis = times().toMillis();
+    if (fromMillis <= 0 && untilMillis == Box.FOREVER) {
+      return rows;
+    }
+    long[] millis = rows.timeMillis();
+    return StoredRows.of(rows, 0)
+        .keep(row -> millis[row] >= fromMillis && millis[row] < untilMillis)
+        .rows();
+  }
+}

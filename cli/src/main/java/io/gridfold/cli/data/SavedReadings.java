@@ -1,0 +1,23 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.api.Service;
+import java.io.IOException;
+import java.util.function.Function;
+
+/** What a restore reads: the chosen readings of a single file, or of a repository. */
+interface SavedReadings {
+  /** Gives the chosen datasets to the planner, and counts their readings in its plan. */
+  RestorePlan plan(Function<Service.Catalog, RestorePlan> planner) throws IOException;
+
+  /** Reads all that {@link #plan} has not, for a dry run. */
+  default void verify() throws IOException {}
+
+  /** Hands every reading to the packer, but perhaps not those before their datasets' horizons. */
+  void load(Packer packer, Listing cluster) throws IOException;
+
+  /** How far {@link #load} is, from 0 to 1. Any thread may ask. */
+  double shareRead();
+
+  /** Fails if some readings could not be read. */
+  default void requireWhole() throws IOException {}
+}

@@ -1,0 +1,107 @@
+package io.gridfold.cli.repository;
+
+import io.gridfold.api.Service;
+import io.gridfold.reading.Cuts;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/**
+ * One backup: every object that a restore of its cut needs.
+ *
+ * @param keepMillis how long readings stay, if that is longer than their retention
+ * @param series the older clusters' first
+ */
+public record Manifest(
+    int format, String cluster, long cut, String madeAt, long keepMillis, List<Series> series) {
+  static final int FORMAT = 1;
+  static final Manifest NONE = new Manifest(FORMAT, "", Cuts.EVER, "", 0, List.of());
+
+  public Stream<HourObject> objects() {
+    return series.stream().flatMap(one -> one.objects().stream());
+  }
+
+  /** The datasets that another keep would keep for less long. */
+  public List<String> shortenedBy(long newKeepMillis) {
+    return series.stream()
+        .filter(one ->
+            one.retentionMillis() > 0
+                && keepMillis > Math.max(one.retentionMillis(), newKeepMillis))
+        .map(Series::name)
+        .distinct()
+        .toList();
+  }
+
+  Manifest without(BiPredicate<Series, HourObject> dropped) {
+    return with(
+        series.stream()
+            .map(one ->
+                one.with(
+                    one.objects().stream().filter(object -> !dropped.test(one, object)).toList()))
+            .toList());
+  }
+
+  Manifest with(List<Series> others) {
+    return new Manifest(format, cluster, cut, madeAt, keepMillis, others);
+  }
+
+  /**
+   * The backup that follows this one.
+   *
+   * @param added the new objects, by their datasets' ids
+   */
+  Manifest next(
+      String newCluster,
+      Service.Catalog catalog,
+      Map<Integer, List<HourObject>> added,
+      long newKeepMillis,
+      Instant now) {
+    var own = new HashMap<Integer, List<HourObject>>();
+    var deleted = new HashSet<String>();
+    var next = new ArrayList<Series>();
+    for (Series one : series) {
+      if (!one.cluster().equals(newCluster)) {
+        next.add(one);
+      } else if (Objects.equals(catalog.ids().get(one.name()), one.id())) {
+        own.put(one.id(), one.objects());
+      } else {
+        deleted.add(one.name());
+      }
+    }
+    next.removeIf(one -> deleted.contains(one.name()));
+    for (Service.DatasetInfo dataset : catalog.datasets()) {
+      int id = Objects.requireNonNull(catalog.ids().get(dataset.name()));
+      var objects = new ArrayList<>(own.getOrDefault(id, List.of()));
+      objects.addAll(added.getOrDefault(id, List.of()));
+      next.add(
+          new Series(
+              newCluster,
+              id,
+              dataset.name(),
+              dataset.retentionMillis(),
+              dataset.tags().text(),
+              objects));
+      long fromMillis = keptFrom(dataset, newKeepMillis, now);
+      next.replaceAll(one -> one.name().equals(dataset.name()) ? one.keptFrom(fromMillis) : one);
+    }
+    return new Manifest(FORMAT, newCluster, catalog.cut(), now.toString(), newKeepMillis, next);
+  }
+
+  /**
+   * A backup holds all that its cluster does. Beyond that, a reading goes only once both this
+   * machine's clock and the cluster's horizon call it old.
+   */
+  private static long keptFrom(Service.DatasetInfo dataset, long keepMillis, Instant now) {
+    if (dataset.retentionMillis() == 0 || keepMillis <= dataset.retentionMillis()) {
+      return dataset.horizonMillis();
+    }
+    return Math.min(now.toEpochMilli(), dataset.horizonMillis() + dataset.retentionMillis())
+        - keepMillis;
+  }
+}

@@ -1,0 +1,268 @@
+package io.gridfold.cli.repository;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/**
+ * Objects under an S3 prefix. The SDK is told its endpoint, region and credentials, and reads no
+ * profile, so it asks no other host for any of them.
+ */
+public final class S3Store implements ObjectStore {
+  public static final String SCHEME = "s3://";
+
+  private final S3Client s3;
+  private final String bucket;
+  private final String prefix;
+
+  /** With no endpoint, it is that of Amazon's region. */
+  public S3Store(String url, @Nullable URI endpoint, String region, AwsCredentials credentials) {
+    String[] names = url.substring(SCHEME.length()).replaceAll("/+$", "").split("/", 2);
+    bucket = names[0];
+    prefix = names.length == 1 ? "" : names[1] + "/";
+    if (bucket.isEmpty()) {
+      throw new IllegalArgumentException(url + " names no bucket; give s3://BUCKET/PREFIX");
+    }
+    var builder =
+        S3Client.builder()
+            .httpClientBuilder(
+                UrlConnectionHttpClient.builder().connectionTimeout(Duration.ofSeconds(10)))
+            .defaultsMode(DefaultsMode.STANDARD)
+            .overrideConfiguration(all ->
+                all.defaultProfileFile(ProfileFile.aggregator().build())
+                    .retryStrategy(retries -> retries.maxAttempts(8)))
+            .region(Region.of(region))
+            .credentialsProvider(StaticCredentialsProvider.create(credentials))
+            // Not every server knows the newer checksums, and all know MD5.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+    s3 =
+        (endpoint == null ? builder : builder.endpointOverride(endpoint).forcePathStyle(true))
+            .build();
+  }
+
+  @Override
+  public NavigableMap<String, Long> list(String folder) throws IOException {
+    return call(
+        "list",
+        folder,
+        () -> {
+          var sizes = new TreeMap<String, Long>();
+          s3.listObjectsV2Paginator(ask -> ask.bucket(bucket).prefix(prefix + folder + "/"))
+              .contents()
+              .forEach(object -> sizes.put(object.key().substring(prefix.length()), object.size()));
+          return sizes;
+        });
+  }
+
+  @Override
+  public byte[] read(String key, long offset, int length) throws IOException {
+    try {
+      String range = "bytes=" + offset + "-" + (offset + length - 1);
+      return s3.getObjectAsBytes(ask -> ask.bucket(bucket).key(prefix + key).range(range))
+          .asByteArrayUnsafe();
+    } catch (NoSuchKeyException _) {
+      throw new NoSuchFileException(this + "/" + key);
+    } catch (SdkException e) {
+      if (statusOf(e) == 416) {
+        return new byte[0];
+      }
+      throw failure("read", key, e);
+    }
+  }
+
+  @Override
+  public Upload upload(String key) {
+    return new Multipart(key);
+  }
+
+  /** An object of one piece takes a single request. */
+  private final class Multipart implements Upload {
+    private final String key;
+    private final List<CompletedPart> parts = new ArrayList<>();
+    private @Nullable String id;
+
+    Multipart(String key) {
+      this.key = key;
+    }
+
+    @Override
+    public void append(byte[] piece) throws IOException {
+      if (id == null) {
+        id =
+            call(
+                    "write",
+                    key,
+                    () -> s3.createMultipartUpload(ask -> ask.bucket(bucket).key(prefix + key)))
+                .uploadId();
+      }
+      int number = parts.size() + 1;
+      var sent =
+          call(
+              "write",
+              key,
+              () ->
+                  s3.uploadPart(
+                      ask ->
+                          ask.bucket(bucket)
+                              .key(prefix + key)
+                              .uploadId(id)
+                              .partNumber(number)
+                              .contentMD5(Md5Utils.md5AsBase64(piece)),
+                      RequestBody.fromBytes(piece)));
+      parts.add(CompletedPart.builder().partNumber(number).eTag(sent.eTag()).build());
+    }
+
+    @Override
+    public void finish(byte[] piece) throws IOException {
+      if (id == null) {
+        call("write", key, () -> put(key, piece, null));
+        return;
+      }
+      if (piece.length > 0) {
+        append(piece);
+      }
+      call(
+          "write",
+          key,
+          () ->
+              s3.completeMultipartUpload(ask ->
+                  ask.bucket(bucket)
+                      .key(prefix + key)
+                      .uploadId(id)
+                      .multipartUpload(all -> all.parts(parts))));
+      id = null;
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (id != null) {
+        abort(key, id);
+      }
+    }
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] bytes) throws IOException {
+    try {
+      put(key, bytes, "*");
+      return true;
+    } catch (SdkException e) {
+      if (statusOf(e) == 412) {
+        // An earlier try of this very request may have got through.
+        return Arrays.equals(bytes, read(key, 0, bytes.length + 1));
+      }
+      throw failure("write", key, e);
+    }
+  }
+
+  private PutObjectResponse put(String key, byte[] bytes, @Nullable String unlessMatch) {
+    return s3.putObject(
+        ask ->
+            ask.bucket(bucket)
+                .key(prefix + key)
+                .ifNoneMatch(unlessMatch)
+                .contentMD5(Md5Utils.md5AsBase64(bytes)),
+        RequestBody.fromBytes(bytes));
+  }
+
+  @Override
+  public void delete(String key) throws IOException {
+    call("delete", key, () -> s3.deleteObject(ask -> ask.bucket(bucket).key(prefix + key)));
+  }
+
+  @Override
+  public void discardUploads(String folder, Predicate<String> abandoned) throws IOException {
+    var uploads =
+        call(
+            "list the uploads in",
+            folder,
+            () ->
+                s3
+                    .listMultipartUploadsPaginator(
+                        ask -> ask.bucket(bucket).prefix(prefix + folder + "/"))
+                    .uploads()
+                    .stream()
+                    .toList());
+    for (MultipartUpload upload : uploads) {
+      String key = upload.key().substring(prefix.length());
+      if (abandoned.test(key)) {
+        abort(key, upload.uploadId());
+      }
+    }
+  }
+
+  private void abort(String key, String id) throws IOException {
+    call(
+        "discard",
+        key,
+        () -> s3.abortMultipartUpload(ask -> ask.bucket(bucket).key(prefix + key).uploadId(id)));
+  }
+
+  private <T> T call(String verb, String key, Supplier<T> request) throws IOException {
+    try {
+      return request.get();
+    } catch (SdkException e) {
+      throw failure(verb, key, e);
+    }
+  }
+
+  private IOException failure(String verb, String key, SdkException e) {
+    String cause =
+        e instanceof S3Exception refusal && refusal.awsErrorDetails().errorMessage() != null
+            ? refusal.awsErrorDetails().errorMessage()
+                + " ("
+                + refusal.awsErrorDetails().errorCode()
+                + ")"
+            : e.getMessage();
+    return new IOException(
+        "cannot %s %s/%s: %s%s"
+            .formatted(
+                verb,
+                this,
+                key,
+                statusOf(e) == 403 ? "the server refuses the credentials. " : "",
+                cause),
+        e);
+  }
+
+  private static int statusOf(SdkException e) {
+    return e instanceof S3Exception refusal ? refusal.statusCode() : 0;
+  }
+
+  @Override
+  public void close() {
+    s3.close();
+  }
+
+  @Override
+  public String toString() {
+    return (SCHEME + bucket + "/" + prefix).replaceAll("/$", "");
+  }
+}

@@ -1,0 +1,31 @@
+package io.gridfold.cli.repository;
+
+import java.util.List;
+
+/**
+ * What a backup holds of one dataset of one cluster. A cluster that was restored begins a new
+ * series of the same name.
+ *
+ * @param id tells it from the cluster's earlier and later datasets of that name
+ * @param tags what the rows' codes mean, as {@link io.gridfold.reading.Tags#text} gives it
+ */
+public record Series(
+    String cluster,
+    int id,
+    String name,
+    long retentionMillis,
+    String tags,
+    List<HourObject> objects) {
+  /** Without the readings before a time. */
+  Series keptFrom(long millis) {
+    return with(
+        objects.stream()
+            .filter(one -> one.untilMillis() > millis)
+            .map(one -> one.keptFrom(millis))
+            .toList());
+  }
+
+  Series with(List<HourObject> others) {
+    return new Series(cluster, id, name, retentionMillis, tags, others);
+  }
+}

@@ -1,0 +1,294 @@
+package io.gridfold.cli.repository;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.Service;
+import io.gridfold.input.BackupWriter;
+import io.gridfold.reading.Hours;
+import io.gridfold.reading.RowsBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups of a made-up cluster into a folder that can fail at any call. */
+class BackupRunTest {
+  private static final long HOUR = Hours.HOUR_MILLIS;
+
+  /** A reading's value is the cut that stored it. */
+  private record Stored(long cut, long timeMillis) {}
+
+  @TempDir Path dir;
+  private final List<Stored> stored = new CopyOnWriteArrayList<>();
+  private final AtomicInteger callsLeft = new AtomicInteger(Integer.MAX_VALUE);
+  private String cluster = "first";
+  private int datasetId = 1;
+  private long retentionMillis;
+  private long horizonMillis;
+  private long cut;
+
+  @Test
+  void aRunThatEndsAtAnyCallLosesNothingAndTheNextTopsItUp() throws IOException {
+    Path top = dir;
+    boolean toppedUp = false;
+    for (int calls = 0; ; calls++) {
+      dir = top.resolve("" + calls);
+      stored.clear();
+      write(0, 1, 2);
+      backUp(0);
+      Set<Long> before = held();
+      write(0, 1, 2, 3, 4, 5);
+      callsLeft.set(calls);
+      try {
+        backUp(0);
+        break;
+      } catch (IOException e) {
+        assertTrue(e.getMessage().contains("No space left"), e.getMessage());
+      } finally {
+        callsLeft.set(Integer.MAX_VALUE);
+      }
+      assertTrue(Set.of(before, held()).contains(restore()), "after " + calls + " calls");
+      boolean unfinished = restore().equals(before);
+      write(0, 1, 2);
+      long fetched = backUp(0);
+      toppedUp |= unfinished && fetched < 9;
+      assertEquals(held(), restore());
+      assertEquals(
+          newest().objects().map(HourObject::key).collect(Collectors.toSet()),
+          store().list("readings").keySet());
+      assertEquals(Map.of(), store().list("parts"));
+    }
+    assertTrue(toppedUp);
+  }
+
+  @Test
+  void aPartWhoseCutIsLostMovesAllToANewOne() throws IOException {
+    write(0, 1, 2);
+    var broken = new AtomicInteger();
+    BackupRun.Source flaky =
+        query -> {
+          byte[] bytes = stream(query);
+          if (query.startsWith("part=2/3&cut=3")) {
+            broken.incrementAndGet();
+            write(0, 1);
+            return new ByteArrayInputStream(bytes, 0, bytes.length - 1);
+          }
+          return new ByteArrayInputStream(bytes);
+        };
+    new BackupRun(repository(), flaky, cluster, _ -> {}).run(3, 0, false);
+    assertEquals(3, broken.get());
+    assertEquals(cut, newest().cut());
+    assertEquals(held(), restore());
+  }
+
+  @Test
+  void oneOfTwoRunsWins() throws IOException {
+    write(0, 1);
+    BackupRun slow = begin();
+    backUp(0);
+    Set<Long> first = held();
+    write(2);
+    assertTrue(
+        assertThrows(IOException.class, () -> slow.run(3, 0, false))
+            .getMessage()
+            .contains("another run"));
+    assertEquals(first, restore());
+  }
+
+  @Test
+  void sevenManifestsStayWithWhatTheyNeed() throws IOException {
+    retentionMillis = HOUR;
+    Files.writeString(
+        Files.createDirectories(dir.resolve("readings")).resolve("notes.txt"), "mine");
+    for (int hour = 0; hour < 10; hour++) {
+      horizonMillis = hour * HOUR;
+      write(hour);
+      backUp(0);
+    }
+    assertEquals(7, store().list("manifests").size());
+    assertEquals(7 + 1, store().list("readings").size());
+    assertEquals(Set.of(4L), restore(repository().find(OptionalLong.of(4))));
+    assertThrows(IOException.class, () -> repository().find(OptionalLong.of(3)));
+  }
+
+  @Test
+  void aLongerKeepHoldsWhatTheClusterHasDropped() throws IOException {
+    retentionMillis = 2 * HOUR;
+    write(0, 1, 2, 3, 4);
+    backUp(4 * HOUR);
+    horizonMillis = 3 * HOUR + 1;
+    backUp(4 * HOUR);
+    assertEquals(Set.of(3L, 4L, 5L), restore());
+    backUp(0);
+    assertEquals(Set.of(5L), restore());
+    horizonMillis = 0;
+    backUp(0);
+    assertEquals(Set.of(5L), restore(), "a falling horizon brings nothing back");
+  }
+
+  @Test
+  void aRestoredClusterKeepsTheHistoryAndADatasetMadeAgainHasNone() throws IOException {
+    write(0, 1);
+    backUp(0);
+    cluster = "second";
+    stored.removeFirst();
+    write(2);
+    assertEquals(2, backUp(0));
+    assertEquals(Set.of(1L, 2L, 3L), restore());
+    datasetId++;
+    stored.clear();
+    write(1);
+    backUp(0);
+    assertEquals(Set.of(4L), restore());
+  }
+
+  @Test
+  void everyChangeToAnObjectIsNoticed() throws IOException {
+    write(0, 0, 0, 1);
+    backUp(0);
+    List<Path> files = newest().objects().map(object -> dir.resolve(object.key())).toList();
+    byte[] sound = Files.readAllBytes(files.getFirst());
+    for (int at = 0; at < sound.length; at++) {
+      byte[] changed = sound.clone();
+      changed[at] ^= 4;
+      for (byte[] bytes :
+          List.of(changed, Arrays.copyOf(sound, at), Files.readAllBytes(files.getLast()))) {
+        Files.write(files.getFirst(), bytes);
+        assertThrows(DamagedObjectException.class, this::restore);
+      }
+    }
+  }
+
+  @Test
+  void aDamagedManifestIsNeverPassedOverInSilence() throws IOException {
+    for (int hour = 0; hour < 2; hour++) {
+      write(hour);
+      backUp(0);
+    }
+    Path newest = dir.resolve(store().list("manifests").lastKey());
+    Files.write(newest, Arrays.copyOf(Files.readAllBytes(newest), 30));
+    assertTrue(
+        assertThrows(IOException.class, this::restore).getMessage().contains("--cut 1 is of"));
+    assertThrows(IOException.class, () -> backUp(0));
+    Files.delete(newest);
+    backUp(0);
+    assertEquals(held(), restore());
+  }
+
+  private void write(int... hours) {
+    for (int hour : hours) {
+      stored.add(new Stored(++cut, hour * HOUR));
+    }
+  }
+
+  private Set<Long> held() {
+    return stored.stream().map(Stored::cut).collect(Collectors.toSet());
+  }
+
+  private byte[] stream(String query) {
+    Matcher asked =
+        Pattern.compile("part=(\\d+)/(\\d+)(?:&since=)?(\\d*)(?:&cut=(\\d+))?").matcher(query);
+    assertTrue(asked.matches(), query);
+    var hours = new Hours(Integer.parseInt(asked.group(1)), Integer.parseInt(asked.group(2)));
+    long since = Long.parseLong("0" + asked.group(3));
+    long at = asked.group(4) == null ? cut : Long.parseLong(asked.group(4));
+    var dataset = new Service.DatasetInfo("speed", retentionMillis, horizonMillis);
+    var writer =
+        new BackupWriter(
+            new Service.Catalog(at, List.of(dataset), Map.of("speed", datasetId)), true);
+    var out = new ByteArrayOutputStream();
+    out.writeBytes(writer.start());
+    for (Stored one : stored) {
+      if (one.cut > since
+          && one.cut <= at
+          && one.timeMillis >= horizonMillis
+          && hours.contain(one.timeMillis)) {
+        out.writeBytes(
+            writer.page(
+                "speed", new RowsBuilder(1).add("car", one.timeMillis, 0, 0, one.cut).build()));
+      }
+    }
+    out.writeBytes(writer.end());
+    return out.toByteArray();
+  }
+
+  private ObjectStore store() throws IOException {
+    return failing(ObjectStore.class, new FolderStore(dir));
+  }
+
+  /** Once its calls are used up, every one fails, so nothing is cleared away either. */
+  private <T> T failing(Class<T> type, T real) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> {
+              if (method.getDeclaringClass() != Object.class && callsLeft.decrementAndGet() < 0) {
+                throw new IOException("No space left on device");
+              }
+              try {
+                Object result = method.invoke(real, arguments);
+                return result instanceof ObjectStore.Upload upload
+                    ? failing(ObjectStore.Upload.class, upload)
+                    : result;
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            }));
+  }
+
+  private Repository repository() throws IOException {
+    return new Repository(store());
+  }
+
+  private BackupRun begin() throws IOException {
+    return new BackupRun(
+        repository(), query -> new ByteArrayInputStream(stream(query)), cluster, _ -> {});
+  }
+
+  private long backUp(long keepMillis) throws IOException {
+    BackupRun run = begin();
+    run.run(3, keepMillis, false);
+    run.cleanUp();
+    return run.fetchedRows();
+  }
+
+  private Manifest newest() throws IOException {
+    return repository().find(OptionalLong.empty());
+  }
+
+  private Set<Long> restore() throws IOException {
+    return restore(newest());
+  }
+
+  private Set<Long> restore(Manifest manifest) throws IOException {
+    var values = new HashSet<Long>();
+    var reader = new ObjectReader(repository(), manifest.objects().toList());
+    for (HourObject object : manifest.objects().toList()) {
+      reader.next(rows ->
+          IntStream.range(0, rows.size())
+              .filter(row -> rows.timeMillis()[row] >= object.fromMillis())
+              .forEach(row -> values.add(rows.valueE6()[row])));
+    }
+    return values;
+  }
+}
