@@ -4,10 +4,7 @@ import io.gridfold.env.Hold;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.Totals;
 import io.gridfold.region.Extent;
-import io.gridfold.walk.Column;
-import io.gridfold.walk.PlainBox;
 import io.gridfold.walk.Walk;
 import java.util.Iterator;
 import java.util.List;
@@ -21,10 +18,6 @@ import org.jspecify.annotations.Nullable;
  * io.gridfold.env.DamagedFileException}. Immutable, and any thread may read it.
  */
 public final class SlabVersion {
-  /** A leaf tells a row's span, but its very time must be worked out. */
-  private static final int QUICK_COLUMNS =
-      Column.setOf(Column.LON, Column.LAT, Column.VALUE, Column.TAGS);
-
   /** A joined file keeps its parts' codes and all their ids. */
   private record SameCodes(int endCode, long hash) implements SlabDraft.Numbering {
     @Override
@@ -182,24 +175,15 @@ public final class SlabVersion {
     if (first >= end || walk.box().isEmpty() || !place.overlaps(walk.place())) {
       return;
     }
-    if (!walk.readsOnly(QUICK_COLUMNS)) {
+    if (!Slab.serves(walk)) {
       columns(walk.box()).offer(walk);
       return;
     }
-    PlainBox plain = walk.plainBox();
     scratch.lines.seen += box == null ? 0 : stored.kind().caches().boxes().touch(box);
     try (var access = new SlabAccess(this)) {
       for (int bin = first; bin < end; ) {
         Slab.View view = access.view(bin);
-        scratch.read(view.slab().space);
-        Turn.giveWay();
-        if (plain != null) {
-          scratch.slabs.add(view, plain, box);
-        } else if (walk.times().intervals() == 1 && walk.totalsByPlace() instanceof Totals totals) {
-          view.slab().savedSelections.add(view, walk, totals, scratch);
-        } else {
-          SlabWalk.offer(view, walk, SlabSpans.NONE, scratch);
-        }
+        view.offer(walk, box, scratch);
         bin = view.bins();
       }
     } finally {
