@@ -1,5 +1,6 @@
 package io.gridfold.query;
 
+import io.gridfold.env.MemoryQueue;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.api.Service;
@@ -46,17 +47,15 @@ public final class QueryGateway {
     final long deadlineNanos;
     final boolean large;
     final long bucketBytes;
-
-    /** What it counts for in the sum. */
-    long bytes;
-
+    final MemoryQueue.Claim claim;
     @Nullable Scatter scatter;
     int restarts;
 
     /** Whether the try before this one met only replicas that were busy. */
     boolean wasOnlyBusy;
 
-    Admitted(Question question, long deadlineNanos, boolean large) {
+    Admitted(Question question, long deadlineNanos, boolean large, MemoryQueue.Claim claim) {
+      this.claim = claim;
       this.question = question;
       this.large = large;
       this.deadlineNanos = deadlineNanos;
@@ -75,16 +74,18 @@ public final class QueryGateway {
 
   private final Set<Admitted> reads = new LinkedHashSet<>();
   private final Map<Long, Admitted> byScatter = new HashMap<>();
+  private final MemoryQueue memory;
   private final Pacer sweeper;
   final LongConsumer restartsCounter;
   private volatile @Nullable TileMap map;
-  private long admittedBytes;
   private long admittedAtNanos;
 
   public QueryGateway(Context context, Tiles tiles, Aggregator aggregator) {
     this.context = context;
     this.aggregator = aggregator;
     chooser = new ReplicaChooser(context, tiles, aggregator);
+    long roomBytes = context.tuning().bytesFor(HeapShare.OPEN_QUERIES);
+    memory = new MemoryQueue(roomBytes, roomBytes / 4 * 3);
     sweeper =
         new Pacer(
             context.loop(),
@@ -145,10 +146,10 @@ public final class QueryGateway {
 
   /** Takes a read, and goes on with its plan if it has one. */
   void admit(Question question, long deadlineNanos, @Nullable Plan plan, boolean large) {
-    var read = new Admitted(question, deadlineNanos, large);
+    var read = new Admitted(question, deadlineNanos, large, memory.new Claim());
     reads.add(read);
     if (!charge(read, read.bucketBytes)) {
-      forget(read, Set.of());
+      forget(read);
       return;
     }
     admittedAtNanos = context.nowNanos();
@@ -166,18 +167,9 @@ public final class QueryGateway {
     return Math.clamp(mostBytes / HEAP_BYTES_A_SHARE, MOST_SHARES / 10, MOST_SHARES);
   }
 
-  /**
-   * Sets what a read counts for, or refuses it. The largest counts for three quarters of the room,
-   * so that it keeps out its like but not the small ones.
-   */
+  /** Sets what a read holds, or refuses it. */
   private boolean charge(Admitted read, long bytes) {
-    long roomBytes = context.tuning().bytesFor(HeapShare.OPEN_QUERIES);
-    long moreBytes = Math.min(bytes, roomBytes / 4 * 3) - read.bytes;
-    read.bytes += moreBytes;
-    admittedBytes += moreBytes;
-    boolean full = moreBytes > 0 && (reads.size() > MAX_READS || admittedBytes > roomBytes);
-    // Opening a scan is cheap, and hand-overs must go on under overload.
-    if (!full || reads.size() == 1 || read.question.parts().isEmpty()) {
+    if (reads.size() <= MAX_READS && read.claim.trySet(bytes)) {
       return true;
     }
     aggregator.load(read.large).onReplicaFull();
@@ -226,36 +218,37 @@ public final class QueryGateway {
 
   private void refuse(Admitted read, Refusal refusal) {
     read.question.future().completeExceptionally(refusal);
-    forget(read, Set.of());
+    forget(read);
   }
 
   private void check(Admitted read) {
     Scatter scatter = read.scatter;
     if (read.question.future().isDone()) {
-      forget(read, Set.of());
+      forget(read);
     } else if (scatter != null && scatter.state() == Scatter.State.DONE) {
-      forget(read, read.question.finish(scatter.id));
+      read.question.finish(scatter.id);
+ forget(read);
     } else if (scatter != null && scatter.state() == Scatter.State.REFUSED) {
       aggregator.load(scatter.large).onReplicaFull();
       refuse(read, tooManyQueries());
     } else if (scatter != null && scatter.state() == Scatter.State.STUCK) {
       restartsCounter.accept(1);
       read.wasOnlyBusy = scatter.isOnlyBusy();
-      endScatter(read, Set.of());
+      endScatter(read);
       context.loop().schedule(Math.min(read.restarts++, 10) * RESTART_NANOS, () -> begin(read));
     }
   }
 
-  private void forget(Admitted read, Set<NodeId> keeping) {
+  private void forget(Admitted read) {
     reads.remove(read);
-    admittedBytes -= read.bytes;
-    endScatter(read, keeping);
+    read.claim.set(0);
+    endScatter(read);
   }
 
-  private void endScatter(Admitted read, Set<NodeId> keeping) {
+  private void endScatter(Admitted read) {
     if (read.scatter != null) {
       byScatter.remove(read.scatter.id);
-      read.scatter.end(keeping);
+      read.scatter.end();
       read.scatter = null;
     }
   }
@@ -265,7 +258,7 @@ public final class QueryGateway {
       return Refusals.noMajority();
     }
     boolean onlyBusy = read.scatter == null ? read.wasOnlyBusy : read.scatter.isOnlyBusy();
-    return onlyBusy && !read.question.parts().isEmpty()
+    return onlyBusy
         ? Refusals.unlessCutOff(
             context, Reason.OVERLOADED, "the cluster is too busy to answer this query in time")
         : Refusals.unlessCutOff(

@@ -91,7 +91,7 @@ final class Scatter {
     lookAtNanos = context.nowNanos();
     unanswered = shares.size();
     large =
-        request.large || (unanswered > Read.SMALL_SHARES && !request.question.parts().isEmpty());
+        request.large || unanswered > Read.SMALL_SHARES;
     // Old tiles come first and have the most readers, so they can often join a newer one's node.
     for (Attempts pending : shares.reversed()) {
       if (untried(pending, Set.of()) instanceof NodeId node) {
@@ -126,7 +126,7 @@ final class Scatter {
         case DONE -> {
           if (pending.retry.sends() == 1
               && result.equals(results.results().getFirst())
-              && isSmall()) {
+              && !large) {
             peers.onReplyTook(from, pending.retry.waitedNanos());
           }
           chooser.warmth.onReport(from, results.coldRanks());
@@ -270,17 +270,15 @@ final class Scatter {
     return busy;
   }
 
-  /** Tells the nodes that may still be working on the read, other than those given, to stop. */
-  void end(Set<NodeId> keeping) {
+  /** Tells the nodes that may still be working on the read to stop. */
+  void end() {
     long ageNanos = context.nowNanos() - request.arrivedAtNanos();
-    if (isSmall() && ageNanos < BRIEF_NANOS && !request.question.future().isCancelled()) {
+    if (!large && ageNanos < BRIEF_NANOS && !request.question.future().isCancelled()) {
       // A message for each node would cost more than the searches that it could still spare.
       return;
     }
-    if (hedged || unanswered > 0 || isScan()) {
-      nodes.stream()
-          .filter(node -> !keeping.contains(node))
-          .forEach(node -> context.send(node, new EndRead(id)));
+    if (hedged || unanswered > 0) {
+      nodes.forEach(node -> context.send(node, new EndRead(id)));
     }
   }
 
@@ -293,15 +291,7 @@ final class Scatter {
 
   private boolean isPiece(Share share) {
     List<Buckets> parts = request.question.parts();
-    return !parts.isEmpty() && parts.get(share.part()).asked() != null;
-  }
-
-  private boolean isScan() {
-    return request.question.parts().isEmpty();
-  }
-
-  private boolean isSmall() {
-    return !isScan() && !large;
+    return parts.get(share.part()).asked() != null;
   }
 
   private void ask(Attempts pending, NodeId node) {
@@ -311,7 +301,7 @@ final class Scatter {
     // A large read is slow anywhere, and asking soon would only double the work.
     pending.lateNanos =
         retry.backedOff(peers.lateAfterNanos(node) + 2 * chooser.waitNanos(node, large))
-            + (isSmall() ? 0 : leftNanos() / 3);
+            + (large ? leftNanos() / 3 : 0);
     if (retry.attempts() == 1) {
       // A second replica is of use only while it has the cut.
       pending.lateNanos =

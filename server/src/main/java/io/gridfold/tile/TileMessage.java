@@ -32,8 +32,6 @@ public sealed interface TileMessage extends Message {
     /** A read of more shares than this is large. */
     public static final int SMALL_SHARES = 32;
 
-    /** So long after a query arrived, every replica that is level still has its cut. */
-    public static final long ASK_AGAIN_NANOS = 1_500 * Tuning.MILLIS;
 
     private static final int SMALL_BUCKETS = 256;
 
