@@ -10,8 +10,7 @@ import java.util.List;
 
 /**
  * Names the machines of the nodes that were given no name for theirs. Those that share a kernel get
- * the first of their host names. A boot id itself would not do: it changes at each reboot, and an
- * earlier release gives none.
+ * the first of their host names. A boot id itself would not do: it changes at each reboot.
  */
 final class Machines {
   private Machines() {}

@@ -96,10 +96,7 @@ final class Reach {
     return watchedNanos - agreedAtNanos > patienceNanos() ? heir(all.size() - missed.size()) : null;
   }
 
-  /**
-   * Whether the other voters have had time to speak for a silent node, and none has. One of an
-   * earlier release never does.
-   */
+  /** Whether the other voters have had time to speak for a silent node, and none has. */
   boolean isConfirmedSilent(NodeId node) {
     return silentSinceNanos.get(node) instanceof Long since
         && watchedNanos - since > patienceNanos()
@@ -109,12 +106,11 @@ final class Reach {
   /**
    * Whether the other of a pair reaches a node that is to be their third. One that it does not
    * could never vote, and yet a member that restarts would wait for it. Ask again until it does. A
-   * learner is given time, and a voter of an earlier release never says.
+   * learner is given time.
    */
   boolean mayBeThird(NodeId node, boolean isLearner) {
     long sinceNanos = wantedSinceNanos.computeIfAbsent(node, _ -> watchedNanos);
-    return isReachedByAnother(node)
-        || (watchedNanos - sinceNanos > patienceNanos() ? accounts.isEmpty() : isLearner);
+    return isReachedByAnother(node) || (isLearner && watchedNanos - sinceNanos <= patienceNanos());
   }
 
   private boolean isSilent(NodeId node) {

@@ -368,7 +368,7 @@ public final class AdminCommands {
             + " meanwhile; check it, and send this one again");
   }
 
-  /** Whether a dataset has since been made without it, by a write or by a leader of 0.4.0. */
+  /** Whether a dataset has since been made without it, by a write. */
   private boolean lacksItsRetention(Pending one) {
     return one.command.retentionMillis() > 0
         && context.map().dataset(one.command.name()) instanceof Dataset dataset

@@ -130,7 +130,7 @@ final class Revival {
     boolean forked = ours && context.view().chain().partsFrom(seen.chain());
     if (forked && !isSole()) {
       if (inquiry instanceof Inquiry open) {
-        // It has not answered for this fork, though it does answer pings.
+        // It has not answered for this fork, though it is in reach.
         open.reading.add(from);
       }
       return;
@@ -192,7 +192,6 @@ final class Revival {
     for (NodeInfo node : context.map().nodes()) {
       if (!node.id().equals(context.self()) && !open.answered.contains(node.id())) {
         context.send(node.id(), new AskSeen());
-        context.peers().probe(node.id());
       }
     }
     seeds().forEach(seed -> context.send(seed, new AskSeen()));
@@ -210,18 +209,13 @@ final class Revival {
 
   /**
    * It must heal though one machine is lost for good, and a copy must not wait for the original's
-   * nodes. A node that answers only pings is of an earlier release.
+   * nodes.
    */
   private boolean mayDoWithoutTheRest(Inquiry open) {
     List<NodeInfo> outsiders = outsiders();
     return admission.isDisplaced()
         || (!isSole() && outsiders.stream().map(NodeInfo::machine).distinct().count() < 2)
-        || outsiders.stream()
-            .map(NodeInfo::id)
-            .anyMatch(node ->
-                open.answered.contains(node)
-                    || (!open.reading.contains(node)
-                        && context.peers().hasAnsweredWithin(node, Tuning.SECONDS)));
+        || outsiders.stream().map(NodeInfo::id).anyMatch(open.answered::contains);
   }
 
   private boolean isVouched() {

@@ -1,11 +1,11 @@
 package io.gridfold.query;
 
-import io.gridfold.env.MemoryQueue;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.api.Service;
 import io.gridfold.env.Backoff;
 import io.gridfold.env.HeapShare;
+import io.gridfold.env.MemoryQueue;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -227,7 +227,7 @@ public final class QueryGateway {
       forget(read);
     } else if (scatter != null && scatter.state() == Scatter.State.DONE) {
       read.question.finish(scatter.id);
- forget(read);
+      forget(read);
     } else if (scatter != null && scatter.state() == Scatter.State.REFUSED) {
       aggregator.load(scatter.large).onReplicaFull();
       refuse(read, tooManyQueries());

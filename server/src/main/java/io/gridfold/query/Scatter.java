@@ -90,8 +90,7 @@ final class Scatter {
     planned.forEach(share -> shares.add(new Attempts(context, share, request.arrivedAtNanos())));
     lookAtNanos = context.nowNanos();
     unanswered = shares.size();
-    large =
-        request.large || unanswered > Read.SMALL_SHARES;
+    large = request.large || unanswered > Read.SMALL_SHARES;
     // Old tiles come first and have the most readers, so they can often join a newer one's node.
     for (Attempts pending : shares.reversed()) {
       if (untried(pending, Set.of()) instanceof NodeId node) {
@@ -124,9 +123,7 @@ final class Scatter {
       }
       switch (result.outcome()) {
         case DONE -> {
-          if (pending.retry.sends() == 1
-              && result.equals(results.results().getFirst())
-              && !large) {
+          if (pending.retry.sends() == 1 && result.equals(results.results().getFirst()) && !large) {
             peers.onReplyTook(from, pending.retry.waitedNanos());
           }
           chooser.warmth.onReport(from, results.coldRanks());

@@ -32,7 +32,6 @@ public sealed interface TileMessage extends Message {
     /** A read of more shares than this is large. */
     public static final int SMALL_SHARES = 32;
 
-
     private static final int SMALL_BUCKETS = 256;
 
     /** A box across the antimeridian is two parts. */

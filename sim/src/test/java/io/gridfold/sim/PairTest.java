@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.consensus.ConsensusMessage.RaftAppend;
-import io.gridfold.control.ControlMessage.AskReach;
 import io.gridfold.intake.IntakeMessage.FetchedChunks;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
 import io.gridfold.sim.client.Rig;
@@ -165,15 +164,6 @@ final class PairTest {
     follower.host().reboot();
     assertTrue(scene.world.runUntil(follower::isReady, 30 * SECONDS));
     scene.world.network().heal();
-    scene.finish();
-  }
-
-  @Test
-  void aPairWhoseFollowerIsOfAnEarlierReleaseTakesItsThirdBack() {
-    start(Scene.oneTile());
-    scene.swallow((_, message) -> message instanceof AskReach);
-    leave();
-    health.awaitPair(scene.world.nowNanos());
     scene.finish();
   }
 

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class Withdrawal {
   private static final Logger LOG = LoggerFactory.getLogger(Withdrawal.class);
 
-  /** The warnings of {@link Secrets}, and the one of 0.4.0. */
+  /** The warnings of {@link Secrets}. */
   private static final Pattern INVALID =
       Pattern.compile("The certificate of node (\\S+) (ended|starts) at ");
 
