@@ -49,11 +49,17 @@ public final class Sensors {
     return table;
   }
 
-  /** A new table of only the sensors with some codes, in the same order. It changes those codes. */
+  /**
+   * A table of little more than the sensors with some codes, in the same order. If that is a new
+   * one, it changes those codes.
+   */
   public Sensors only(int[] wanted, int count) {
     var used = new BitSet(size);
     for (int i = 0; i < count; i++) {
       used.set(wanted[i]);
+    }
+    if (4L * used.cardinality() > 3L * size) {
+      return this;
     }
     // Sensors that have been silent for a moment will come again.
     int room = Math.min(size, 2 * used.cardinality());
@@ -161,9 +167,10 @@ public final class Sensors {
     for (int at = known + step; at != end && code >= 0 && codes[at] < 0; at += step) {
       int from = starts[listed[at]];
       int length = starts[listed[at] + 1] - from;
-      code += step;
-      if (!isText(code, text, from, length)) {
-        code = isText(code + step, text, from, length) ? code + step : -1;
+      if (isText(code + step, text, from, length)) {
+        code += step;
+      } else if (!isText(code, text, from, length)) {
+        code = isText(code + 2 * step, text, from, length) ? code + 2 * step : -1;
       }
       codes[at] = code;
     }

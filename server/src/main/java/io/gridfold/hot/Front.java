@@ -5,6 +5,7 @@ import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ final class Front {
   private static final int LOST_ONE_IN = 64;
 
   private static final long MOST_TABLE_BYTES = 1 << 29;
+
+  /** The most that its {@link #phase} puts off a bin, and shortens a slab, goes by a bin's rows. */
+  private static final int ROWS_A_DELAYED_MILLI = 512;
+
+  private static final int ROWS_A_SPARED_BIN = 1 << 15;
 
   private record Open(SlabWriter writer, TileSlab slab) {}
 
@@ -49,6 +55,14 @@ final class Front {
   /** How many rows the head had when it was last divided. */
   private int dividedRows;
 
+  /**
+   * From 0 to 1, by its first row. Tiles that are born together would otherwise all close their
+   * bins at one moment, and all end and join their slabs at one.
+   */
+  private double phase = -1;
+
+  private boolean hasFilledSlab;
+
   /** It takes only rows in a box's times, and hands on each slab once that has a bin. */
   Front(HotShape shape, HotMemory memory, Readers readers, Box times, Consumer<TileSlab> onSlab) {
     this.shape = shape;
@@ -75,6 +89,11 @@ final class Front {
 
   boolean isLost() {
     return lost;
+  }
+
+  /** The time of the head's latest row, or -1. */
+  long lastMillis() {
+    return head.view().lastMillis();
   }
 
   int headRows() {
@@ -137,6 +156,9 @@ final class Front {
 
   private void add(Columns onTime, BuildScratch scratch) {
     Work.ROW_FOLDED.count(onTime.size);
+    if (phase < 0 && onTime.size > 0) {
+      phase = new SplittableRandom(Splits.place(onTime.lons[0], onTime.lats[0])).nextDouble();
+    }
     recent.notePlaces(onTime);
     head.add(onTime, scratch);
     if (open != null && open.writer.overflowsWith(onTime, shape.binRows())) {
@@ -151,7 +173,11 @@ final class Front {
 
   /** Takes a step toward closing the bins that few more rows will come for. */
   boolean closeSettled(BuildScratch scratch) {
-    return closeIfRoom(recent.settledMillis(), scratch);
+    long delayMillis =
+        Math.min(
+            Math.min(head.rows(), shape.mostBinRows()) / ROWS_A_DELAYED_MILLI,
+            Math.max(0, recent.settledMillis() - head.firstMillis()) / 5);
+    return closeIfRoom(recent.settledMillis() - (long) (phase * delayMillis), scratch);
   }
 
   /**
@@ -159,7 +185,8 @@ final class Front {
    * it the table of sensors that do not come again, or a bin closes before its time.
    */
   boolean shrink(BuildScratch scratch) {
-    if (open != null && sensors.size() > 2L * head.rows() + shape.binRows()) {
+    if (open != null
+        && sensors.size() > 2L * Math.max(head.rows(), dividedRows) + shape.binRows()) {
       finish();
       divideHead(scratch);
       return true;
@@ -213,6 +240,7 @@ final class Front {
       closedBins++;
     }
     if (!added || into.writer.isFull()) {
+      hasFilledSlab |= into.writer.isFull();
       finish();
     }
     return true;
@@ -292,9 +320,10 @@ final class Front {
     int depth =
         Math.clamp(HotShape.headDepth(all.size), splits.depth - Slab.CELL_BITS, splits.depth);
     replaceHead(splits, depth, all, scratch);
+    int spared = hasFilledSlab ? 0 : Math.min(rows, shape.mostBinRows()) / ROWS_A_SPARED_BIN;
+    int mostBins = shape.slabBins() - (int) (phase * spared);
     var writer =
-        new SlabWriter(
-            new Slab(shape, fromMillis, binBits, splits, code), readers, shape.slabBins(), rows);
+        new SlabWriter(new Slab(shape, fromMillis, binBits, splits, code), readers, mostBins, rows);
     var begun = new Open(writer, new TileSlab(new StoredSlab(writer)));
     open = begun;
     try {

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  * gives its head's rows back. One thread uses it at a time.
  */
 public final class HotIndex {
+  /**
+   * A feed has reached its tile's end once it is this near, or has stopped a little further off.
+   */
+  private static final long AT_THE_END_MILLIS = 100;
+
   private static final long NEAR_THE_END_MILLIS = 10_000;
 
   final Runnable wake;
@@ -35,6 +40,7 @@ public final class HotIndex {
 
   private long offeredRows;
   private long offeredAtCheckpoint;
+  private long lastMillisAtCheckpoint;
 
   /**
    * So many more rows pass before it tries to begin a front, so that trying costs little for each.
@@ -225,6 +231,10 @@ public final class HotIndex {
       open.finish();
       return true;
     }
+    if (memory.mustCloseEarly(this) && isWithin(AT_THE_END_MILLIS, open, kept)) {
+      closeAndEnd(open, left);
+      return true;
+    }
     return memory.mustCloseEarly(this)
         && closeBins(
             open, open.closedBins() + shape.mostBinsFor(open.headRows()), left, BuildScratch.get());
@@ -236,20 +246,27 @@ public final class HotIndex {
    */
   public void onCheckpoint(Box kept, SideRows left) {
     if (front instanceof Front open) {
-      long endMillis = kept.untilMillis();
-      boolean over =
-          endMillis < Box.FOREVER
-              && open.head().head().lastMillis() >= endMillis - NEAR_THE_END_MILLIS;
-      if (over || offeredRows - offeredAtCheckpoint <= shape.leastRows() / 16) {
-        long mostBins = open.closedBins() + shape.mostBinsFor(open.headRows());
-        while (open.closedBins() < mostBins
-            && open.headRows() > shape.leastHeadRows()
-            && open.closeIfRoom(Box.FOREVER, BuildScratch.get())) {}
-        endFront(left);
+      boolean stopped = open.lastMillis() == lastMillisAtCheckpoint;
+      lastMillisAtCheckpoint = open.lastMillis();
+      if (isWithin(stopped ? NEAR_THE_END_MILLIS : AT_THE_END_MILLIS, open, kept)
+          || offeredRows - offeredAtCheckpoint <= shape.leastRows() / 16) {
+        closeAndEnd(open, left);
       }
     }
     offeredAtCheckpoint = offeredRows;
     slabs.age();
+  }
+
+  private static boolean isWithin(long millis, Front open, Box kept) {
+    return open.lastMillis() >= kept.untilMillis() - millis;
+  }
+
+  private void closeAndEnd(Front open, SideRows left) {
+    long mostBins = open.closedBins() + shape.mostBinsFor(open.headRows());
+    while (open.closedBins() < mostBins
+        && open.headRows() > shape.leastHeadRows()
+        && open.closeIfRoom(Box.FOREVER, BuildScratch.get())) {}
+    endFront(left);
   }
 
   private void endFront(SideRows left) {

@@ -13,6 +13,7 @@ public final class SideRows {
   private final List<StoredRows> batches = new ArrayList<>();
   private RowsBuilder rows = new RowsBuilder(0);
   private Cuts.Builder cuts = new Cuts.Builder();
+  private int lastRows;
 
   public SideRows(int batchRows) {
     this.batchRows = batchRows;
@@ -21,6 +22,9 @@ public final class SideRows {
   public void add(StoredRows others, int from, int until) {
     for (int first = from; first < until; ) {
       int end = Math.min(until, first + batchRows - rows.size());
+      if (rows.size() == 0) {
+        rows = new RowsBuilder(Math.clamp(lastRows + lastRows / 4, end - first, batchRows));
+      }
       rows.add(others.rows(), first, end);
       cuts.add(others.cuts(), first, end);
       first = end;
@@ -40,6 +44,7 @@ public final class SideRows {
 
   private void endBatch() {
     batches.add(new StoredRows(rows.build(), cuts.build()));
+    lastRows = rows.size();
     rows = new RowsBuilder(0);
     cuts = new Cuts.Builder();
   }

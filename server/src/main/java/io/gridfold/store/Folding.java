@@ -150,7 +150,7 @@ final class Folding {
     var grown = new ArrayList<Tail>(1);
     while (left.poll() instanceof StoredRows batch) {
       if (side == null || side.size() + batch.rows().size() > tailRows) {
-        side = new RowSet(batch.rows().size());
+        side = new RowSet(side == null ? batch.rows().size() : tailRows);
       }
       grown.add(side.with(batch));
       node.sideRows.accept(batch.rows().size());
