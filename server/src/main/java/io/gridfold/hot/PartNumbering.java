@@ -23,43 +23,63 @@ final class PartNumbering {
       known[i] = known[i] > savedCodes ? 0 : known[i];
     }
     inFiles = known;
-    int[] added = new int[known.length - savedCodes];
-    return new SlabDraft.Numbering() {
-      private int end = savedCodes;
+    return new OfPart(known, savedCodes, hashBefore);
+  }
 
-      @Override
-      public int inFile(int code) {
+  /** The numbering of one part. */
+  static final class OfPart implements SlabDraft.Numbering {
+    private final int[] known;
+    private final int[] added;
+    private final int savedCodes;
+    private final long hashBefore;
+    private int end;
+
+    private OfPart(int[] known, int savedCodes, long hashBefore) {
+      this.known = known;
+      this.savedCodes = savedCodes;
+      this.hashBefore = hashBefore;
+      added = new int[known.length - savedCodes];
+      end = savedCodes;
+    }
+
+    /** Turns codes that {@link SlabAccess} gave into the file's, and returns their bits' union. */
+    int renumber(int[] codes, int count) {
+      int union = 0;
+      for (int i = 0; i < count; i++) {
+        int code = codes[i];
         if (known[~code] == 0) {
           added[end - savedCodes] = code;
           known[~code] = ++end;
         }
-        return known[~code] - 1;
+        codes[i] = known[~code] - 1;
+        union |= codes[i];
       }
+      return union;
+    }
 
-      @Override
-      public int firstCode() {
-        return savedCodes;
-      }
+    @Override
+    public int firstCode() {
+      return savedCodes;
+    }
 
-      @Override
-      public int endCode() {
-        return end;
-      }
+    @Override
+    public int endCode() {
+      return end;
+    }
 
-      @Override
-      public int inSource(int code) {
-        return added[code - savedCodes];
-      }
+    @Override
+    public int inSource(int code) {
+      return added[code - savedCodes];
+    }
 
-      @Override
-      public long hashBefore() {
-        return hashBefore;
-      }
+    @Override
+    public long hashBefore() {
+      return hashBefore;
+    }
 
-      @Override
-      public long hashAfter(long digest) {
-        return 31 * hashBefore + digest;
-      }
-    };
+    @Override
+    public long hashAfter(long digest) {
+      return 31 * hashBefore + digest;
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.gridfold.hot;
 
+import io.gridfold.kernel.Packed;
 import java.util.Arrays;
 
 /**
@@ -18,6 +19,9 @@ import java.util.Arrays;
  *   <li>0, 0, and a code.
  * </ul>
  *
+ * <p>A block of order 15 is <b>plain</b>: its first word is followed by nothing but the codes.
+ * Parts have those, since most repeats are sought there, and few of their rows could name another.
+ *
  * <p>A range of rows is unpacked from its block's beginning, or from where the last ended. A single
  * row is traced back through the rows that it names, each from its waypoint. One thread uses it.
  */
@@ -26,6 +30,7 @@ final class SensorReader {
   static final int WIDTH_BITS = 5;
   static final int ORDER_BITS = 4;
   static final int WAYPOINT_ROWS = 128;
+  static final int PLAIN_ORDER = 15;
 
   /** A waypoint's bits for a bit of the block, and for a row. */
   private static final int BIT_BITS = 20;
@@ -66,8 +71,16 @@ final class SensorReader {
       int row = (next - first) % BLOCK_ROWS;
       long number = (entry >> Integer.SIZE) + (next - first) / BLOCK_ROWS;
       count = Math.min(until - next, BLOCK_ROWS - row);
-      if (count == 1 && sensors.hasWaypoints()) {
-        into[at + next - from] = trace(number, row);
+      long start = Space.FILE + file.getLong(Space.FILE + sensors.blocksAt() + Long.BYTES * number);
+      header = Memory.getShort(file.at(start, Short.BYTES)) & 0xFFFF;
+      if (order() == PLAIN_ORDER) {
+        int aligned = row & -Packed.ALIGNED_ROWS;
+        long column = file.rows(Packed.column(start + Long.BYTES, width()), aligned, row + count);
+        for (int i = 0; i < count; i++) {
+          into[at + next - from + i] = (int) Packed.get(column, row - aligned + i);
+        }
+      } else if (count == 1 && sensors.hasWaypoints()) {
+        into[at + next - from] = trace(number, start, row);
       } else {
         unpack(number, row + count);
         System.arraycopy(codes, row, into, at + next - from, count);
@@ -83,7 +96,6 @@ final class SensorReader {
     if (number != block) {
       block = number;
       rows = 0;
-      header = Memory.getShort(address) & 0xFFFF;
       goTo(beginning());
     }
     makeRoom(untilRow);
@@ -96,12 +108,10 @@ final class SensorReader {
     rows = untilRow;
   }
 
-  private int trace(long number, int row) {
-    long start = Space.FILE + file.getLong(Space.FILE + sensors.blocksAt() + Long.BYTES * number);
+  private int trace(long number, long start, int row) {
     long end =
         Space.FILE + file.getLong(Space.FILE + sensors.blocksAt() + Long.BYTES * (number + 1));
     block = -1;
-    header = file.getInt(start);
     makeRoom(WAYPOINT_ROWS);
     int found = ~row;
     while (found < 0) {
@@ -117,6 +127,14 @@ final class SensorReader {
       found = codes[count - 1];
     }
     return found;
+  }
+
+  private int width() {
+    return header & ~(-1 << WIDTH_BITS);
+  }
+
+  private int order() {
+    return (header >> WIDTH_BITS) & ~(-1 << ORDER_BITS);
   }
 
   private int waypoints() {
@@ -149,8 +167,8 @@ final class SensorReader {
    */
   private void readRows(long address, int from, int until) {
     int[] found = codes;
-    int width = header & ~(-1 << WIDTH_BITS);
-    int order = (header >> WIDTH_BITS) & ~(-1 << ORDER_BITS);
+    int width = width();
+    int order = order();
     int at = bit;
     int code = lastCode;
     int named = lastNamed;

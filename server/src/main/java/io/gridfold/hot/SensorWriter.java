@@ -114,6 +114,28 @@ final class SensorWriter {
   }
 
   private void writeBlock(int rows) {
+    blocks.add(out.offset());
+    blockCount++;
+    if (numbering instanceof PartNumbering.OfPart part) {
+      writePlain(rows, part);
+    } else {
+      writeDistances(rows);
+    }
+    Turn.giveWay();
+  }
+
+  private void writePlain(int rows, PartNumbering.OfPart part) {
+    int width = bitsOf(part.renumber(codes, rows));
+    for (int row = 0; row < rows; row++) {
+      strings[row] = string(codes[row], width);
+    }
+    words[0] = (long) SensorReader.PLAIN_ORDER << WIDTH_BITS | width;
+    words[1] = 0;
+    int bits = putStrings(0, rows, Long.SIZE);
+    out.put(MemorySegment.ofArray(words), 0, Math.ceilDiv(bits, Byte.SIZE));
+  }
+
+  private void writeDistances(int rows) {
     int count = findDistances(rows);
     int order = bestOrder(rows, count);
     for (int row = 0; row < rows; row++) {
@@ -124,10 +146,7 @@ final class SensorWriter {
           string(((long) (number ^ 1 << low) << 1 | 1) << (zeros + 1) | 1, 2 + zeros + low);
     }
     int width = giveCodes(count);
-    blocks.add(out.offset());
-    blockCount++;
     putBlock(rows, order, width);
-    Turn.giveWay();
   }
 
   /** Returns how many rows have none. It has no branch, since many would be mispredicted. */
@@ -153,7 +172,6 @@ final class SensorWriter {
   private int giveCodes(int count) {
     int union = 0;
     for (int i = 0; i < count; i++) {
-      codes[firsts[i]] = numbering.inFile(codes[firsts[i]]);
       union |= codes[firsts[i]];
     }
     int width = bitsOf(union);

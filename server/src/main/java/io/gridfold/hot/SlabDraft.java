@@ -12,15 +12,12 @@ final class SlabDraft {
 
   /** Which codes a file gives its sensors, and which ids it holds. */
   interface Numbering {
-    /** Takes a code as {@link SlabAccess} gives it. */
-    int inFile(int code);
-
     int firstCode();
 
     /** It is final once all the rows' codes have been asked for. */
     int endCode();
 
-    /** The reverse of {@link #inFile}, for the codes whose ids the file holds. */
+    /** For a code whose id the file holds, the one that {@link SlabAccess} gives. */
     int inSource(int code);
 
     /** See {@link FileSensors}. */

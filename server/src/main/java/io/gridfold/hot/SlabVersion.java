@@ -21,11 +21,6 @@ public final class SlabVersion {
   /** A joined file keeps its parts' codes and all their ids. */
   private record SameCodes(int endCode, long hash) implements SlabDraft.Numbering {
     @Override
-    public int inFile(int code) {
-      return code;
-    }
-
-    @Override
     public int firstCode() {
       return 0;
     }
