@@ -165,7 +165,7 @@ public final class LateBench {
     for (Reading one : readings) {
       if (box.contains(one.lonE7(), one.latE7(), one.timeMillis())) {
         TEXT.clear();
-        rows.add(TEXT.id(one.sensor()).bytes().array(), 0, 17, one.timeMillis(), one.latE7(), one.lonE7(), one.valueE6(), 0);
+        rows.add(TEXT.id(one.sensor()).bytes().array(), 0, 17, one.timeMillis(), one.latE7(), one.lonE7(), one.valueE6());
       }
     }
     return rows.build();

@@ -73,10 +73,15 @@ public final class Arrivals {
     }
     if (count > 0) {
       passed = Arrays.copyOf(chosen, count);
-      lookAt(passed);
-      parts.forEach(part -> part.markHeld(this));
-      lookAt(null);
+      markLikelyIn(parts);
     }
+  }
+
+  /** After {@link #markHeldIn}, the same for more parts whose rows had met those filters. */
+  public void markLikelyIn(List<Tail> parts) {
+    lookAt(passed);
+    parts.forEach(part -> part.markHeld(this));
+    lookAt(null);
   }
 
   private void lookAt(int @Nullable [] some) {

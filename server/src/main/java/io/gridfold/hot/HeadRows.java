@@ -1,10 +1,12 @@
 package io.gridfold.hot;
 
 import io.gridfold.cell.Arrivals;
+import io.gridfold.kernel.Kernels;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** The whole readings of a head at one moment. Any thread may read them. */
@@ -98,32 +100,53 @@ record HeadRows(Head.View head, SensorIds ids) {
     Rows rows = arrivals.rows();
     int[] chosen = arrivals.chosen();
     long[] byPart = route(rows, chosen, count);
-    Columns own = head.columns();
     IntStream.Builder alike = IntStream.builder();
-    for (int i = 0; i < count; ) {
-      int part = (int) (byPart[i] >> 32);
-      // Each has a bit for six bits of a field. A shift counts modulo 64.
-      long fine = 0;
-      long coarse = 0;
-      long instants = 0;
-      long spans = 0;
-      for (; i < count && byPart[i] >> 32 == part; i++) {
-        fine |= 1L << rows.lonE7()[(int) byPart[i]];
-        coarse |= 1L << (rows.lonE7()[(int) byPart[i]] >> 6);
-        instants |= 1L << rows.timeMillis()[(int) byPart[i]];
-        spans |= 1L << (rows.timeMillis()[(int) byPart[i]] >> 6);
+    for (int from = 0, until = 0; from < count; from = until) {
+      int part = (int) (byPart[from] >> 32);
+      var likeness = new Likeness();
+      for (; until < count && byPart[until] >> 32 == part; until++) {
+        likeness.cover(rows.lonE7()[(int) byPart[until]], rows.timeMillis()[(int) byPart[until]]);
       }
-      int[] lons = own.lons;
-      for (int row = head.start(part), end = head.end(part); row < end; row++) {
-        if (((fine >>> lons[row]) & (coarse >>> (lons[row] >> 6)) & 1) != 0
-            && ((instants >>> own.times[row]) & (spans >>> (own.times[row] >> 6)) & 1) != 0) {
-          alike.add(row);
-        }
-      }
+      likeness.find(head.columns(), head.start(part), head.end(part), alike);
     }
     int[] found = alike.build().toArray();
     if (found.length > 0) {
       arrivals.markChosenIn(gather(found, found.length), count);
+    }
+  }
+
+  /** What some rows have in common. Each set has a bit for six bits of a field. */
+  private static final class Likeness {
+    private int west = Integer.MAX_VALUE;
+    private int east = Integer.MIN_VALUE;
+    private long lons;
+    private long fineTimes;
+    private long coarseTimes;
+
+    /** A shift counts modulo 64. */
+    void cover(int lon, long time) {
+      west = Math.min(west, lon);
+      east = Math.max(east, lon);
+      lons |= 1L << lon;
+      fineTimes |= 1L << time;
+      coarseTimes |= 1L << (time >> 6);
+    }
+
+    void find(Columns own, int from, int until, IntConsumer alike) {
+      int words = (until - from) / Long.SIZE;
+      long[] marks = new long[words + 1];
+      Arrays.fill(marks, -1);
+      marks[words] = ~(-1L << (until - from));
+      Kernels.rows().keepWithin(own.lons, own.lons, from, words, west, west, east, east, marks);
+      for (int word = 0; word <= words; word++) {
+        for (long rest = marks[word]; rest != 0; rest &= rest - 1) {
+          int row = from + Long.SIZE * word + Long.numberOfTrailingZeros(rest);
+          if ((lons >>> own.lons[row] & 1) != 0
+              && (fineTimes >>> own.times[row] & coarseTimes >>> (own.times[row] >> 6) & 1) != 0) {
+            alike.accept(row);
+          }
+        }
+      }
     }
   }
 

@@ -8,7 +8,6 @@ import io.gridfold.kernel.Packed;
 import io.gridfold.reading.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Repeats {
   private static final int AT_ONCE = 256;
+  private static final int SUSPECTS_AT_ONCE = 32;
   private static final int MOST_COMPARED = 512;
 
   private static final ThreadLocal<Repeats> OWN = ThreadLocal.withInitial(Repeats::new);
 
-  /** An arrival that may be held. */
-  private record Suspect(int leaf, long millis, long place, long value, int row) {
+  /** An arrival that may be held, and the first rank in its leaf and bin at which it may be. */
+  private record Suspect(int leaf, long millis, long place, long value, int row, int firstRank) {
     int cell() {
       return leaf / CELL_LEAVES;
     }
@@ -54,36 +54,29 @@ final class Repeats {
   }
 
   static void seek(SlabVersion version, Rows rows, int[] chosen, int count, IntConsumer held) {
-    long[] times = rows.timeMillis();
-    int[] within = new int[count];
-    int[] bins = new int[count];
-    int size = 0;
-    for (int i = 0; i < count; i++) {
-      long time = times[chosen[i]];
-      if (time >= version.fromMillis() && time < version.untilMillis()) {
-        within[size] = chosen[i];
-        bins[size++] = version.binAt(time);
-      }
-    }
-    if (size == 0) {
-      return;
-    }
-    Work.ROW_SOUGHT.count(size);
-    var byBin = new RowSort();
-    byBin.byKey(bins, 0, size, 0, Packed.bitsOf(version.endBin));
+    // The access has at least these files.
+    List<SlabFile> files = version.filesNow();
+    int savedBins = files.isEmpty() ? 0 : files.getLast().outline.endBin();
+    int savedCodes = files.isEmpty() ? 0 : files.getLast().outline.sensors().endCode();
     try (var access = new SlabAccess(version)) {
-      Repeats own = OWN.get();
-      var search = own.new Search(version, access, rows, held);
-      for (int next = 0; next < size; ) {
-        Slab.View view = access.view(bins[byBin.order[next]]);
-        int some = 0;
-        for (; some < AT_ONCE && next < size && bins[byBin.order[next]] < view.bins(); next++) {
-          own.groupRows[some] = within[byBin.order[next]];
-          own.groupBins[some++] = bins[byBin.order[next]];
+      boolean[] strange =
+          version.stored.savedSensors.strangers(rows, chosen, count, savedCodes, access::readId);
+      int[] sought = new int[count];
+      int[] bins = new int[count];
+      int size = 0;
+      for (int i = 0; i < count; i++) {
+        long time = rows.timeMillis()[chosen[i]];
+        int bin = version.binAt(time);
+        if (time >= version.fromMillis()
+            && bin < version.endBin
+            && (!strange[i] || bin >= savedBins)) {
+          sought[size] = chosen[i];
+          bins[size++] = bin;
         }
-        search.sift(view.slab(), some);
-        Turn.giveWay();
       }
+      Work.ROW_SOUGHT.count(size);
+      var search = OWN.get().new Search(version, access, rows, held);
+      search.sift(sought, bins, size);
       search.decide();
     }
   }
@@ -101,6 +94,21 @@ final class Repeats {
       this.access = access;
       this.rows = rows;
       this.held = held;
+    }
+
+    private void sift(int[] sought, int[] bins, int size) {
+      var byBin = new RowSort();
+      byBin.byKey(bins, 0, size, 0, Packed.bitsOf(version.endBin));
+      for (int next = 0; next < size; ) {
+        Slab.View view = access.view(bins[byBin.order[next]]);
+        int count = 0;
+        for (; count < AT_ONCE && next < size && bins[byBin.order[next]] < view.bins(); next++) {
+          groupRows[count] = sought[byBin.order[next]];
+          groupBins[count++] = bins[byBin.order[next]];
+        }
+        sift(view.slab(), count);
+        Turn.giveWay();
+      }
     }
 
     /** Takes a group whose bins lie in one place. Each step's cache misses overlap. */
@@ -135,25 +143,28 @@ final class Repeats {
       }
       lines.fetch();
       for (int i = 0; i < count; i++) {
-        if (fromRanks[i] < untilRanks[i] && mayHave(slab.space, i)) {
+        int rank = firstAlike(slab.space, i);
+        if (rank < untilRanks[i]) {
           int row = groupRows[i];
           long place = Splits.place(places.lons[i], places.lats[i]);
           suspects.add(
-              new Suspect(leaves[i], rows.timeMillis()[row], place, rows.valueE6()[row], row));
+              new Suspect(
+                  leaves[i], rows.timeMillis()[row], place, rows.valueE6()[row], row, rank));
         }
       }
     }
 
-    private boolean mayHave(Space space, int i) {
-      if (untilRanks[i] - fromRanks[i] > MOST_COMPARED) {
-        return true;
+    private int firstAlike(Space space, int i) {
+      if (untilRanks[i] == fromRanks[i] || untilRanks[i] - fromRanks[i] > MOST_COMPARED) {
+        return fromRanks[i];
       }
       int first = fromRanks[i] & -Packed.ALIGNED_ROWS;
-      return Packed.contains(
-          space.rows(columns[i], first, untilRanks[i]),
-          fromRanks[i] - first,
-          untilRanks[i] - first,
-          (long) places.lons[i] - origins[i]);
+      return first
+          + Packed.find(
+              space.rows(columns[i], first, untilRanks[i]),
+              fromRanks[i] - first,
+              untilRanks[i] - first,
+              (long) places.lons[i] - origins[i]);
     }
 
     private long read(Slab slab, int leaf, int stripe, int rank) {
@@ -164,27 +175,59 @@ final class Repeats {
 
     private void decide() {
       Work.ROW_PROBED.count(suspects.size());
-      int[] offsets = rows.sensorOffsets();
-      suspects.sort(
-          Comparator.comparingInt(Suspect::cell)
-              .thenComparingLong(Suspect::millis)
-              .thenComparing((a, b) ->
-                  compare(
-                      a,
-                      b.place,
-                      b.value,
-                      rows.sensorBytes(),
-                      offsets[b.row],
-                      offsets[b.row + 1])));
-      for (int from = 0, until = 0; from < suspects.size(); from = until) {
-        Suspect first = suspects.get(from);
-        while (until < suspects.size()
-            && suspects.get(until).cell() == first.cell()
-            && suspects.get(until).millis == first.millis) {
+      long[] keys = new long[suspects.size()];
+      Arrays.setAll(keys, i -> instantOf(suspects.get(i)) << Integer.SIZE | i);
+      Arrays.sort(keys);
+      var sorted = new ArrayList<Suspect>(keys.length);
+      for (long key : keys) {
+        sorted.add(suspects.get((int) key));
+      }
+      for (int from = 0, until = 0, fetched = 0; from < keys.length; from = until) {
+        if (from >= fetched) {
+          fetched = Math.min(keys.length, from + SUSPECTS_AT_ONCE);
+          fetch(sorted.subList(from, fetched));
+          Turn.giveWay();
+        }
+        while (until < keys.length && keys[until] >> Integer.SIZE == keys[from] >> Integer.SIZE) {
           until++;
         }
-        decide(first.cell(), first.millis, suspects.subList(from, until));
+        List<Suspect> some = sorted.subList(from, until);
+        if (some.size() > 1) {
+          some.sort(this::compare);
+        }
+        decide(some.getFirst().cell(), some.getFirst().millis, some);
       }
+    }
+
+    /** A number for its bin, its cell and its time, in that order. */
+    private long instantOf(Suspect suspect) {
+      int bin = version.binAt(suspect.millis);
+      long cell = (long) bin << (HotShape.MOST_DEPTH - Slab.CELL_BITS) | suspect.cell();
+      return cell << Bins.MOST_BIN_BITS | (suspect.millis - version.millis(bin));
+    }
+
+    /** Brings in what will be read for those that lie in memory with the first. */
+    private void fetch(List<Suspect> some) {
+      Slab.View view = access.view(version.binAt(some.getFirst().millis));
+      Slab slab = view.slab();
+      int count = slab.space.isFile() ? 0 : some.size();
+      while (count > 0 && some.get(count - 1).millis >= view.untilMillis()) {
+        count--;
+      }
+      lines.read(slab.space);
+      for (Suspect suspect : some.subList(0, count)) {
+        instants.wantTable(slab, suspect.cell(), view.offset(suspect.millis), 1L << suspect.leaf);
+        long[] directory = slab.stripes.directory(suspect.cell());
+        for (int stripe = Stripes.LONS; stripe <= Stripes.LATS; stripe++) {
+          long column = Stripes.column(directory, suspect.leaf % CELL_LEAVES, stripe);
+          lines.want(Packed.address(column, suspect.firstRank));
+        }
+      }
+      lines.fetch();
+      for (Suspect suspect : some.subList(0, count)) {
+        instants.wantRows(slab, suspect.cell(), view.offset(suspect.millis), false);
+      }
+      lines.fetch();
     }
 
     private void decide(int cell, long millis, List<Suspect> some) {
@@ -208,7 +251,9 @@ final class Repeats {
           access.readCodes(bin, cell, earlier + row, earlier + row + 1, code, 0);
           mark(some, like.place, like.value, access.readId(code[0], id, 0));
         }
-        Turn.giveWay();
+        if (row % AT_ONCE == 0) {
+          Turn.giveWay();
+        }
       }
     }
 
@@ -241,6 +286,17 @@ final class Repeats {
         }
       }
       return from;
+    }
+
+    private int compare(Suspect one, Suspect other) {
+      int[] offsets = rows.sensorOffsets();
+      return compare(
+          one,
+          other.place,
+          other.value,
+          rows.sensorBytes(),
+          offsets[other.row],
+          offsets[other.row + 1]);
     }
 
     private int compare(Suspect suspect, long place, long value, byte[] text, int from, int until) {

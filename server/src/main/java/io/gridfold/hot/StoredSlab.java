@@ -1,5 +1,6 @@
 package io.gridfold.hot;
 
+import io.gridfold.cell.SensorFilter;
 import io.gridfold.env.Hold;
 import io.gridfold.reading.Box;
 import io.gridfold.region.Extent;
@@ -41,6 +42,7 @@ public final class StoredSlab {
 
   final Readers readers;
   final @Nullable UnsavedSensors unsavedSensors;
+  final SensorFilter savedSensors = new SensorFilter();
 
   /** What memory has, in order. The writer's range reaches to the end of every version. */
   volatile Slab.View[] memory = {};
@@ -176,7 +178,7 @@ public final class StoredSlab {
     if (numbering.bytes() > 0 && isSaved()) {
       numbering = new PartNumbering();
     }
-    long bytes = kind.caches().bytes() + numbering.bytes();
+    long bytes = kind.caches().bytes() + numbering.bytes() + savedSensors.bytes();
     for (ResidentBins resident : residents) {
       bytes += resident.slab().layoutBytes();
     }
@@ -216,6 +218,7 @@ public final class StoredSlab {
   /** Call it now and then. It frees the heap that reading its files has taken. */
   void forgetTotals() {
     files.list.forEach(SlabFile::age);
+    savedSensors.age(files.endCode());
     if (residents.isEmpty()) {
       kind = kind.forgetting(savedBoxes);
     }

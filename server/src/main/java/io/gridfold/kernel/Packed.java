@@ -89,24 +89,29 @@ public final class Packed {
     return (word(address(column, row)) >>> ((row * width) & 7)) & mask(width);
   }
 
-  /** Whether a range of a column of up to 32 bits has a number. It compares a word's at once. */
-  public static boolean contains(long column, int from, int until, long number) {
+  /**
+   * The first row with a number in a range of a column of up to 32 bits, or else the range's end.
+   * It compares a word's numbers at once.
+   */
+  public static int find(long column, int from, int until, long number) {
     int width = widthOf(column);
     if (width == 0 || number >>> width != 0) {
-      return number == 0 && from < until;
+      return number == 0 ? from : until;
     }
     long lows = LOW_BITS[width];
+    long highs = lows << (width - 1);
     long sought = number * lows;
     int step = width * Long.bitCount(lows);
     long first = address(column, 0);
-    long end = (long) until * width;
-    long borrows = 0;
-    for (long bit = (long) from * width; bit < end; bit += step) {
+    for (long bit = (long) from * width, end = (long) until * width; bit < end; bit += step) {
       long differences = (word(first + (bit >> 3)) >>> (bit & 7)) ^ sought;
-      differences |= -1L << Math.min(step, end - bit);
-      borrows |= (differences - lows) & ~differences;
+      // A borrow may spoil the numbers after the first that is equal, but none before it.
+      long equal = (differences - lows) & ~differences & highs;
+      if (equal != 0) {
+        return (int) Math.min(until, (bit + Long.numberOfTrailingZeros(equal)) / width);
+      }
     }
-    return (borrows & lows << (width - 1)) != 0;
+    return until;
   }
 
   static long word(long address) {

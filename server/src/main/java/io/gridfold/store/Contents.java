@@ -206,7 +206,7 @@ final class Contents {
       full.add(open.tail());
       open = null;
     }
-    full.forEach(tail -> tail.markHeld(batch));
+    batch.markLikelyIn(full);
     if (open == null && batch.areAllHeld()) {
       // An empty set is in no version, so nothing would count its memory.
       node.repeatedRows.accept(batch.size());

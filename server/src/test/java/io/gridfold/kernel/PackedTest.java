@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class PackedTest {
   @Test
-  void aRangeContainsJustItsOwnNumbersAtEveryWidth() {
+  void aNumberIsFoundAtItsFirstRowInARangeAtEveryWidth() {
     var random = new Random(1);
     for (int bits = 0; bits <= Integer.SIZE; bits++) {
       int width = Packed.width(bits);
@@ -25,8 +25,11 @@ class PackedTest {
           int until = random.nextInt(from, numbers.length + 1);
           long sought = numbers[random.nextInt(numbers.length)] + random.nextInt(-1, 2);
           assertEquals(
-              Arrays.stream(numbers, from, until).anyMatch(number -> number == sought),
-              Packed.contains(column, from, until, sought),
+              from
+                  + Arrays.stream(numbers, from, until)
+                      .takeWhile(number -> number != sought)
+                      .count(),
+              Packed.find(column, from, until, sought),
               () -> "%d in rows %d to %d of width %d".formatted(sought, from, until, width));
         }
       }
