@@ -10,6 +10,7 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import io.gridfold.reading.Where;
 import io.gridfold.region.Digest;
 import io.gridfold.region.Region;
 import io.gridfold.region.Stroke;
@@ -32,7 +33,11 @@ class RowFilterTest {
           "minE6",
           n -> n,
           "maxE6",
-          n -> n);
+          n -> n,
+          "where",
+          n -> new Where(List.of((int) n), List.of()),
+          "wheresOfRegions",
+          n -> List.of(new Where(List.of(), List.of((int) n))));
 
   @Test
   void eachFieldLeavesThePlainPathAndChangesEveryKey() throws Exception {
@@ -59,6 +64,8 @@ class RowFilterTest {
   private static Selection allBut(String name, long sample) throws Exception {
     assertTrue(SAMPLES.containsKey(name), "give this test a sample of " + name);
     RecordComponent[] fields = Selection.class.getRecordComponents();
+    // A region's own where needs that region.
+    Object base = name.equals("wheresOfRegions") ? allBut("regions", 7) : Selection.ALL;
     Object[] values = new Object[fields.length];
     Class<?>[] types = new Class<?>[fields.length];
     for (int i = 0; i < fields.length; i++) {
@@ -66,7 +73,7 @@ class RowFilterTest {
       values[i] =
           fields[i].getName().equals(name)
               ? SAMPLES.get(name).apply(sample)
-              : fields[i].getAccessor().invoke(Selection.ALL);
+              : fields[i].getAccessor().invoke(base);
     }
     return Selection.class.getConstructor(types).newInstance(values);
   }
