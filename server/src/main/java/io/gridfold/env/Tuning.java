@@ -99,7 +99,7 @@ public record Tuning(
         64 << 20,
         256 << 20,
         Math.clamp(memoryBytes / 1_024, 64 << 10, 1 << 20),
-        200 << 20,
+        400 << 20,
         36,
         1);
   }

@@ -7,7 +7,6 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
-import io.gridfold.peer.BulkCalls;
 import io.gridfold.store.StoredTile;
 import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -48,7 +48,6 @@ final class Acquirer {
   private final Stores stores;
   private final RowSource rowSource;
   private final CopyPace pace;
-  private final BulkCalls steps;
   private final Pacer pacer;
   private final Pacer retrier;
   private final LongConsumer copiesCounter;
@@ -80,7 +79,6 @@ final class Acquirer {
     this.rowSource = rowSource;
     pace = new CopyPace(context);
     room = new CopyRoom(context, tiles.reserve);
-    steps = new BulkCalls(context.loop(), context.peers());
     pacer = new Pacer(context.loop(), () -> Tuning.MILLIS, this::startSome);
     retrier = new Pacer(context.loop(), () -> RETRY_NANOS, this::startSome);
     copiesCounter =
@@ -172,6 +170,9 @@ final class Acquirer {
     private @Nullable TileStore store;
     private boolean damaged;
 
+    /** A copy's work must not queue behind the large queries that it may be meant to relieve. */
+    private Executor pool = context.env().heavy();
+
     private Attempt(Replica replica) {
       this.replica = replica;
     }
@@ -204,7 +205,8 @@ final class Acquirer {
       } else if (replica.hasNoPeer()) {
         new OnlyCopy(context, this).start();
       } else {
-        new TileCopy(context, this, pace, room, steps).start();
+        pool = context.env().catchUp();
+        new TileCopy(context, this, pace, room).start();
       }
     }
 
@@ -285,17 +287,14 @@ final class Acquirer {
 
     /** Does blocking work. A full disk or a damaged file fails the attempt. */
     <T extends @Nullable Object> void onDisk(Supplier<T> work, Consumer<T> then) {
-      context
-          .env()
-          .heavy()
-          .execute(() -> {
-            try {
-              T result = work.get();
-              context.loop().execute(() -> then.accept(result));
-            } catch (DiskFullException | DamagedFileException e) {
-              context.loop().execute(() -> failOnDisk(e));
-            }
-          });
+      pool.execute(() -> {
+        try {
+          T result = work.get();
+          context.loop().execute(() -> then.accept(result));
+        } catch (DiskFullException | DamagedFileException e) {
+          context.loop().execute(() -> failOnDisk(e));
+        }
+      });
     }
 
     private void failOnDisk(RuntimeException failure) {

@@ -1,30 +1,52 @@
 package io.gridfold.tile;
 
-import io.gridfold.env.Tuning;
+import io.gridfold.env.TokenBucket;
 import io.gridfold.ledger.Context;
+import io.gridfold.peer.BulkCalls;
 import java.util.function.LongConsumer;
 
-/** Spreads a node's copying over time, so that the main job goes on. Owned by the main loop. */
+/**
+ * Bounds all of a node's copies together, in bytes a second and in steps in flight, so that the
+ * main job goes on. Owned by the main loop.
+ */
 final class CopyPace {
+  /** They take heap here, and the feed's slices queue behind them on their links. */
+  private static final int STEPS_IN_FLIGHT = 8;
+
+  /** One is read, one travels, one is written, and one covers a sync. */
+  private static final int STEPS_OF_ONE_PASS = 4;
+
+  final BulkCalls calls;
+
   private final Context context;
+  private final TokenBucket bucket;
   private final LongConsumer bytesCounter;
-  private long freeAtNanos;
+  private int passes;
 
   CopyPace(Context context) {
     this.context = context;
-    freeAtNanos = context.nowNanos();
+    calls = new BulkCalls(context.loop(), context.peers());
+    bucket = new TokenBucket((double) context.tuning().copyBytesPerSecond(), 0, context.nowNanos());
     bytesCounter =
         context.counter("gridfold_copied_bytes_total", "Bytes of tiles asked from peers.");
   }
 
-  /** Runs the task when it is the turn of this many bytes. */
-  void take(int bytes, Runnable task) {
-    long waitNanos = Math.max(0, freeAtNanos - context.nowNanos());
-    freeAtNanos =
-        context.nowNanos()
-            + waitNanos
-            + bytes * Tuning.SECONDS / context.tuning().copyBytesPerSecond();
+  void onBegin() {
+    passes++;
+  }
+
+  void onEnd() {
+    passes--;
+  }
+
+  /** How many steps each {@link CopyPass} may have in flight just now. */
+  int stepsEach() {
+    return Math.clamp(STEPS_IN_FLIGHT / passes, 1, STEPS_OF_ONE_PASS);
+  }
+
+  /** Runs the task when it is the turn of this many bytes, or at once if they are not paced. */
+  void take(int bytes, boolean paced, Runnable task) {
     bytesCounter.accept(bytes);
-    context.loop().schedule(waitNanos, task);
+    context.loop().schedule(paced ? bucket.borrow(bytes, context.nowNanos()) : 0, task);
   }
 }

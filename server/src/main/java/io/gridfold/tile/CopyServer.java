@@ -74,7 +74,7 @@ public final class CopyServer {
     HeldCheckpoint held = offers.renew(from, ask.offer());
     context
         .env()
-        .heavy()
+        .catchUp()
         .execute(() ->
             context.send(
                 from,

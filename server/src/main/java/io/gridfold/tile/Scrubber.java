@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scrubber {
   /** A round is never slower than this share of the pace of copying. */
-  private static final int LEAST_PACE_DIVISOR = 20;
+  private static final int LEAST_PACE_DIVISOR = 40;
 
   /** A move has two staying copies to verify for each that it makes. */
   private static final int VERIFY_PACE_FACTOR = 2;

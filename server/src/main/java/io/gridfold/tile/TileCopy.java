@@ -1,24 +1,18 @@
 package io.gridfold.tile;
 
 import io.gridfold.env.Disk;
-import io.gridfold.env.DiskFullException;
 import io.gridfold.env.NodeId;
-import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
-import io.gridfold.peer.BulkCalls;
 import io.gridfold.peer.Peers;
 import io.gridfold.store.StoredTile;
-import io.gridfold.tile.TileMessage.AskBytes;
+import io.gridfold.tile.CopyPass.Source;
 import io.gridfold.tile.TileMessage.AskCopy;
 import io.gridfold.tile.TileMessage.CopyOffer;
-import io.gridfold.tile.TileMessage.FileBytes;
 import io.gridfold.tile.TileMessage.FileSize;
-import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a peer's checkpoint of a tile, file by file. What the folder held goes only once the copy
@@ -32,52 +26,35 @@ final class TileCopy {
   private static final int TRIES = 4;
 
   /**
-   * Syncing as it goes keeps a copy from piling up writes that the buffer's syncs would wait for.
+   * Late writes wait from the second pass on, so any further one brings only what live writes have
+   * added. Every other replica takes those at the feed's pace, and a slower one would never end.
    */
-  private static final int STEPS_PER_SYNC = 4;
+  private static final int PACED_PASSES = 2;
 
   private final Context context;
   private final Acquirer.Attempt attempt;
   private final CopyPace pace;
   private final CopyRoom room;
-  private final BulkCalls steps;
   private final Disk disk;
   private final String folder;
   private final StoredTile old;
-
-  /** At the standard tuning, a {@link Disk#HUGE_PAGE_BYTES huge page}. */
-  private final int stepBytes;
-
-  /** Used by one task at a time. */
-  private Disk.@Nullable Output output;
-
-  /** While a step is awaited, a request for no bytes that keeps the offer alive. */
-  private @Nullable Runnable renewal;
-
-  private final Pacer renewer;
 
   /** The files that are whole in the folder. Installing them checks them against the manifest. */
   private final Set<FileSize> fetched = new LinkedHashSet<>();
 
   private long firstCut;
-  private boolean toppingUp;
-
-  private record Source(NodeId node, CopyOffer offer) {}
+  private int wholePasses;
 
   private record DiskUse(long oldBytes, long freeBytes) {}
 
-  TileCopy(
-      Context context, Acquirer.Attempt attempt, CopyPace pace, CopyRoom room, BulkCalls steps) {
+  TileCopy(Context context, Acquirer.Attempt attempt, CopyPace pace, CopyRoom room) {
     this.context = context;
     this.attempt = attempt;
     this.pace = pace;
     this.room = room;
-    this.steps = steps;
     disk = context.env().disk();
     folder = TileFolders.incoming(attempt.replica.tile.shape());
     old = new StoredTile(disk, attempt.replica.folder());
-    stepBytes = 2 * context.tuning().pageBytes();
-    renewer = new Pacer(context.loop(), () -> CopyServer.OFFER_NANOS / 3, this::renew);
   }
 
   void start() {
@@ -90,7 +67,7 @@ final class TileCopy {
 
   /** Whether it has one whole checkpoint, and is fetching what has come since. */
   boolean isToppingUp() {
-    return toppingUp;
+    return wholePasses > 0;
   }
 
   private boolean isPassed(long cut) {
@@ -109,7 +86,7 @@ final class TileCopy {
             offer -> {
               if (offer != null && offer.cut() > 0 && offer.mapCut() <= context.view().cut()) {
                 take(new Source(node, offer));
-              } else if (toppingUp && tries < TRIES) {
+              } else if (isToppingUp() && tries < TRIES) {
                 context.loop().schedule(Acquirer.RETRY_NANOS, () -> ask(node, tries + 1));
               } else {
                 giveUp(node + " has offered no copy");
@@ -118,8 +95,8 @@ final class TileCopy {
   }
 
   private void take(Source source) {
-    firstCut = toppingUp ? firstCut : source.offer.cut();
-    fetched.retainAll(source.offer.files());
+    firstCut = isToppingUp() ? firstCut : source.offer().cut();
+    fetched.retainAll(source.offer().files());
     List<String> kept = fetched.stream().map(FileSize::name).toList();
     attempt.onDisk(
         () -> {
@@ -133,12 +110,12 @@ final class TileCopy {
 
   private void begin(Source source, DiskUse use) {
     long bytes =
-        source.offer.files().stream()
+        source.offer().files().stream()
             .filter(file -> !fetched.contains(file))
             .mapToLong(FileSize::bytes)
             .sum();
     switch (room.claim(attempt.replica, bytes, use.oldBytes, use.freeBytes)) {
-      case BESIDE_THE_OLD -> copy(source, 0, 0, 1);
+      case BESIDE_THE_OLD -> fetch(source);
       // The old files are outdated or damaged, and a peer has just offered the tile. Their room
       // may come back only after some seconds.
       case IN_PLACE_OF_THE_OLD ->
@@ -153,106 +130,49 @@ final class TileCopy {
   }
 
   private void finish(Source source) {
-    if (isPassed(source.offer.cut())) {
-      toppingUp = true;
-      ask(source.node, 1);
+    if (isPassed(source.offer().cut())) {
+      wholePasses++;
+      ask(source.node(), 1);
     } else {
-      attempt.install(source.offer.manifest(), source.offer.cut());
+      attempt.install(source.offer().manifest(), source.offer().cut());
     }
+  }
+
+  private void fetch(Source source) {
+    var listener =
+        new CopyPass.Listener() {
+          @Override
+          public boolean isWanted() {
+            return !attempt.replica.retired;
+          }
+
+          @Override
+          public void onWritten(int bytes) {
+            room.onWritten(attempt.replica, bytes);
+            attempt.replica.copy = TileCopy.this;
+          }
+
+          @Override
+          public void onWhole() {
+            fetched.addAll(source.offer().files());
+            finish(source);
+          }
+
+          @Override
+          public void onBroken(String why) {
+            giveUp(why);
+          }
+        };
+    new CopyPass(context, pace, source, folder, wholePasses < PACED_PASSES, listener)
+        .start(fetched);
   }
 
   private void giveUp(String why) {
-    attempt.onDisk(this::discard, _ -> attempt.fail(why));
-  }
-
-  private void copy(Source source, int first, long offset, int tries) {
-    int file = nextToFetch(source.offer, first);
-    if (file == source.offer.files().size()) {
-      finish(source);
-      return;
-    }
-    long size = source.offer.files().get(file).bytes();
-    int length = (int) Math.min(stepBytes, size - offset);
-    keepOffer(source);
-    pace.take(
-        length,
-        () ->
-            steps.call(
-                source.node,
-                call -> new AskBytes(call, source.offer.call(), file, offset, length),
-                FileBytes.class,
-                reply -> {
-                  renewal = null;
-                  if (reply == null && tries < TRIES) {
-                    copy(source, file, offset, tries + 1);
-                  } else if (reply == null
-                      || reply.bytes().length != length
-                      || attempt.replica.retired) {
-                    giveUp("the copy from " + source.node + " broke off");
-                  } else {
-                    boolean last = offset + length == size;
-                    attempt.onDisk(
-                        () ->
-                            write(
-                                source.offer.files().get(file).name(), offset, reply.bytes(), last),
-                        _ -> {
-                          room.onWritten(attempt.replica, length);
-                          attempt.replica.copy = this;
-                          if (last) {
-                            fetched.add(source.offer.files().get(file));
-                          }
-                          copy(source, last ? file + 1 : file, last ? 0 : offset + length, 1);
-                        });
-                  }
-                }));
-  }
-
-  private int nextToFetch(CopyOffer offer, int first) {
-    int file = first;
-    while (file < offer.files().size() && fetched.contains(offer.files().get(file))) {
-      file++;
-    }
-    return file;
-  }
-
-  private void keepOffer(Source source) {
-    renewal = () -> context.send(source.node, new AskBytes(0, source.offer.call(), 0, 0, 0));
-    renewer.later();
-  }
-
-  private void renew() {
-    if (renewal != null) {
-      renewal.run();
-      renewer.later();
-    }
-  }
-
-  private boolean write(String name, long offset, byte[] bytes, boolean last) {
-    Disk.Output file = output != null ? output : disk.create(folder + "/" + name);
-    output = file;
-    try {
-      file.append(ByteBuffer.wrap(bytes));
-      if (last || (offset / stepBytes + 1) % STEPS_PER_SYNC == 0) {
-        file.sync();
-      }
-    } catch (DiskFullException full) {
-      discard();
-      throw full;
-    }
-    return last && closeFile();
-  }
-
-  private boolean discard() {
-    closeFile();
-    disk.delete(folder);
-    return true;
-  }
-
-  private boolean closeFile() {
-    if (output != null) {
-      output.close();
-      output = null;
-    }
-    return true;
+    attempt.onDisk(
+        () -> {
+          disk.delete(folder);
+          return true;
+        },
+        _ -> attempt.fail(why));
   }
 }

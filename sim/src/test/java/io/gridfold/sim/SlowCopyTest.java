@@ -132,7 +132,6 @@ class SlowCopyTest {
   }
 
   @Test
-  @ExpectedToFail("the late rows outrun the copy")
   void lateRowsInsideLiveRequestsDoNotOutrunIt() {
     Scene scene = loseAReplica(CRAWLING, 1, 1L << 30);
     Member gateway = scene.rig.anyNode();
@@ -264,7 +263,8 @@ class SlowCopyTest {
             return 0;
           }
           senders.add(from);
-          return senders.stream().limit(slow).anyMatch(from::equals) ? 50 * MILLIS : 0;
+          // Four steps are in flight, so one comes every 50 ms.
+          return senders.stream().limit(slow).anyMatch(from::equals) ? 4 * 50 * MILLIS : 0;
         });
     return scene;
   }
