@@ -57,7 +57,8 @@ public final class SimCommand implements Callable<Integer> {
     LOSS,
     STEPS,
     HISTORY,
-    LOAD
+    LOAD,
+    MACHINES
   }
 
   @Option(
@@ -66,7 +67,7 @@ public final class SimCommand implements Callable<Integer> {
       description =
           "The seeds to run, both ends included. Negative ones have a crowd, and every twentieth seed brings its negative along (default: "
               + USUAL_SEEDS
-              + "). The load and loss drills take them too.")
+              + "). The load, machines and loss drills take them too.")
   private @Nullable String seeds;
 
   @Option(names = "--threads", description = "Seeds to run at once (default: one for each core).")
@@ -86,18 +87,20 @@ public final class SimCommand implements Callable<Integer> {
 
   @Option(
       names = "--nodes",
-      description = "For the scale and cost drills (default: ${DEFAULT-VALUE}).")
+      description = "For the scale, cost and machines drills (default: ${DEFAULT-VALUE}).")
   private int nodes = 1_000;
 
   @Option(
       names = "--scale",
-      description = "For the cost drills: the load, as in bench (default: ${DEFAULT-VALUE}).")
+      description =
+          "For the cost and machines drills: the load, as in bench (default: ${DEFAULT-VALUE}).")
   private int scale = 50;
 
   @Option(
       names = "--trials",
       paramLabel = "REGEX",
-      description = "For the steps and load drills: run only the trials whose name has a match.")
+      description =
+          "For the steps, load and machines drills: run only the trials whose name has a match.")
   private Pattern trials = Pattern.compile("");
 
   @Override
@@ -129,7 +132,8 @@ public final class SimCommand implements Callable<Integer> {
       case SLOW_TILE -> SlowTileDrill.run(world, 60);
       case LOSS -> LossDrill.run(world);
       case STEPS -> runSteps(world.seed());
-      case LOAD -> runLoad(world.seed());
+      case LOAD -> loadSweep(world.seed()).runCollapses(trace ? 1 : threads);
+      case MACHINES -> loadSweep(world.seed()).runOnMachines(nodes, scale, trace ? 1 : threads);
       case HISTORY -> HistoryDrill.run(world, 30);
     };
   }
@@ -139,11 +143,10 @@ public final class SimCommand implements Callable<Integer> {
         .run(trace ? 1 : threads);
   }
 
-  private Report runLoad(long oneSeed) {
+  private LoadSweep loadSweep(long oneSeed) {
     Range range = seeds == null ? new Range(oneSeed, oneSeed) : Range.of(seeds);
     List<Long> all = LongStream.rangeClosed(range.first, range.last).boxed().toList();
-    return new LoadSweep(all, this::newWorld, trials.asPredicate(), System.out::println)
-        .run(trace ? 1 : threads);
+    return new LoadSweep(all, this::newWorld, trials.asPredicate(), System.out::println);
   }
 
   private World newWorld(long oneSeed) {
@@ -158,8 +161,8 @@ public final class SimCommand implements Callable<Integer> {
     World world = newWorld(oneSeed);
     try {
       System.out.println(drill == null ? Simulation.run(world) : runDrill(drill, world));
-      // Each trial of these two drills has a world of its own.
-      if (drill == Drill.LOAD) {
+      // Each trial of these drills has a world of its own.
+      if (drill == Drill.LOAD || drill == Drill.MACHINES) {
         System.out.println("no answer was wrong");
       } else if (drill == Drill.STEPS) {
         System.out.printf("seed %d passed%n", oneSeed);

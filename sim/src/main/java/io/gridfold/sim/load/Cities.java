@@ -3,11 +3,16 @@ package io.gridfold.sim.load;
 import io.gridfold.reading.Box;
 import io.gridfold.sim.check.Reading;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Draws readings and boxes in 40 cities of uneven sizes, which are dense at the centre. */
-record Cities(RandomGenerator random) {
+/**
+ * Draws readings and boxes in 40 cities of uneven sizes, which are dense at the centre. A scenario
+ * may draw part of them from a busy area. The world owns it.
+ */
+final class Cities {
   private static final int CITIES = 40;
   private static final double KM_E7 = 100_000;
   private static final double SPREAD_KM = 5;
@@ -15,11 +20,33 @@ record Cities(RandomGenerator random) {
   private static final List<String> CARS =
       IntStream.range(0, 500).mapToObj("car-%013d"::formatted).toList();
 
+  private static final double DISTRICT_KM = 3;
+
   private record Place(int lonE7, int latE7) {}
+
+  private final RandomGenerator random;
+
+  /** Where a third of the cars are, and half of the boxes. */
+  private @Nullable Supplier<Place> busyArea;
+
+  Cities(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** The busy area is one district of the largest city. */
+  void gatherCrowd() {
+    int side = (int) (DISTRICT_KM * KM_E7);
+    busyArea = () -> new Place(random.nextInt(side), 400_000_000 + random.nextInt(side));
+  }
+
+  /** The busy area is the five cities of one of the eight longitudes. */
+  void beginRushHour(int longitude) {
+    busyArea = () -> placeIn(longitude + 8 * random.nextInt(CITIES / 8));
+  }
 
   /** One in a hundred is up to a minute late. */
   Reading reading(long nowMillis) {
-    Place place = place();
+    Place place = place(3);
     long lateMillis = random.nextInt(100) == 0 ? random.nextLong(60_000) : 0;
     return new Reading(
         CARS.get(random.nextInt(CARS.size())),
@@ -36,7 +63,7 @@ record Cities(RandomGenerator random) {
     double km =
         edgesKm[size] * StrictMath.pow(edgesKm[size + 1] / edgesKm[size], random.nextDouble());
     int half = (int) (km * KM_E7 / 2);
-    Place at = place();
+    Place at = place(2);
     return new Box(
         at.lonE7 - half,
         at.lonE7 + half,
@@ -46,8 +73,13 @@ record Cities(RandomGenerator random) {
         nowMillis);
   }
 
-  private Place place() {
-    int city = (int) StrictMath.pow(CITIES + 1, random.nextDouble()) - 1;
+  private Place place(int busyOneIn) {
+    return busyArea != null && random.nextInt(busyOneIn) == 0
+        ? busyArea.get()
+        : placeIn((int) StrictMath.pow(CITIES + 1, random.nextDouble()) - 1);
+  }
+
+  private Place placeIn(int city) {
     return new Place(
         city % 8 * 30_000_000 + offsetE7(), 400_000_000 + city / 8 * 20_000_000 + offsetE7());
   }

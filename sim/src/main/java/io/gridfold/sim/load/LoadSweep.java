@@ -11,40 +11,55 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /**
- * Runs the {@link Collapse}s and their controls over some seeds, and prints their figures.
+ * Runs scenarios over some seeds, and prints their figures.
  *
  * @param chosen judges names such as {@code two-floods/triggered} and {@code two-floods/control}
  */
 public record LoadSweep(
     List<Long> seeds, LongFunction<World> worlds, Predicate<String> chosen, Consumer<String> out) {
+  /** The {@link Collapse}s and their controls. */
+  public Report runCollapses(int threads) {
+    var scenarios = new LinkedHashMap<String, Function<World, Collapse.Result>>();
+    for (Collapse collapse : Collapse.values()) {
+      scenarios.put(collapse + "/triggered", world -> collapse.run(world, true));
+      scenarios.put(collapse + "/control", world -> collapse.run(world, false));
+    }
+    return run(scenarios, threads);
+  }
+
+  /** The scenarios of {@link ManyMachines}. */
+  public Report runOnMachines(int machines, int scale, int threads) {
+    var scenarios = new LinkedHashMap<String, Function<World, Collapse.Result>>();
+    for (ManyMachines scenario : ManyMachines.values()) {
+      scenarios.put(scenario.toString(), world -> scenario.run(world, machines, scale));
+    }
+    return run(scenarios, threads);
+  }
+
   /**
    * Returns how many seeds of each missed a goal. A broken invariant throws once all are printed.
    */
-  public Report run(int threads) {
+  private Report run(Map<String, Function<World, Collapse.Result>> scenarios, int threads) {
     var missed = new Report();
     var failures = new ArrayList<String>();
     try (var pool = Executors.newFixedThreadPool(threads)) {
       var trials = new LinkedHashMap<String, List<CompletableFuture<Collapse.Result>>>();
-      for (Collapse collapse : Collapse.values()) {
-        for (boolean triggered : List.of(true, false)) {
-          String name = collapse + (triggered ? "/triggered" : "/control");
-          if (chosen.test(name)) {
-            trials.put(
-                name,
-                seeds.stream()
-                    .map(seed ->
-                        CompletableFuture.supplyAsync(() -> time(collapse, seed, triggered), pool))
-                    .toList());
-          }
+      scenarios.forEach((name, scenario) -> {
+        if (chosen.test(name)) {
+          trials.put(
+              name,
+              seeds.stream()
+                  .map(seed -> CompletableFuture.supplyAsync(() -> time(scenario, seed), pool))
+                  .toList());
         }
-      }
+      });
       if (trials.isEmpty()) {
-        throw new IllegalArgumentException(
-            "--trials matches none of " + List.of(Collapse.values()));
+        throw new IllegalArgumentException("--trials matches none of " + scenarios.keySet());
       }
       trials.forEach(
           (name, runs) -> missed.put(name + ": seeds that missed", print(name, runs, failures)));
@@ -55,9 +70,9 @@ public record LoadSweep(
     return missed;
   }
 
-  private Collapse.Result time(Collapse collapse, long seed, boolean triggered) {
+  private Collapse.Result time(Function<World, Collapse.Result> scenario, long seed) {
     long startNanos = System.nanoTime();
-    Collapse.Result result = collapse.run(worlds.apply(seed), triggered);
+    Collapse.Result result = scenario.apply(worlds.apply(seed));
     result.report().put("real seconds", (System.nanoTime() - startNanos) / Tuning.SECONDS);
     return result;
   }

@@ -36,6 +36,11 @@ record Size(
   /** Five nodes for each core of one machine. */
   static final Size SMALL_NODES = new Size(40, 1, 8, 2, 512, 40_000, 200, 100, 1);
 
+  /** Machines of four cores and one node each, under a multiple of the benchmark's load. */
+  static Size ofMachines(int machines, int scale) {
+    return new Size(machines, machines, 4, 4, 13_312, scale * 400_000, scale * 2_000, 500, 4);
+  }
+
   int rowsAWrite() {
     return 1_000 * writeWeight / rowWeight;
   }

@@ -65,6 +65,11 @@ public final class Hardware implements AutoCloseable {
     return machines.stream().mapToLong(Cores::usedNanos).sum();
   }
 
+  /** The CPU time that each machine has used. */
+  public long[] usedNanosByMachine() {
+    return machines.stream().mapToLong(Cores::usedNanos).toArray();
+  }
+
   /** The CPU time that all machines have been charged for one cost. */
   public long spentNanos(Cost cost) {
     return spentNanos.getOrDefault(cost, new long[1])[0];
