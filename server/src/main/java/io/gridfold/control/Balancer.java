@@ -20,11 +20,12 @@ import org.slf4j.LoggerFactory;
  * Starts moves from the most loaded nodes, one at a time from each: of warm tiles by the cores that
  * they take, or of the others by their size. A move must narrow the gap by a margin, so none is
  * undone. A warm tile's move costs its new node about a core for a minute, and the cores that tiles
- * take are a noisy figure, so that gap must also be wide. Any gap must have lasted.
+ * take are a noisy figure, so that gap must also be wide. Any gap must have lasted. A tile that is
+ * much written never moves: its next layer goes elsewhere, which needs no copy.
  */
 final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
-  static final double WARM_RATIO = 2;
+  private static final double WARM_RATIO = 2;
   private static final double ABOVE_MEAN = 1.2;
   private static final double MARGIN = 1.6;
   private static final int TILES_TRIED = 4;
@@ -67,6 +68,7 @@ final class Balancer {
         busy.addAll(tile.replicas());
       } else if (plan.measure(tile) == measure
           && tile.replicas().size() == Placement.COPIES
+          && placement.heatOf(tile).writing() <= MovePlan.WARM_CORES
           && !isTooYoung(tile)) {
         tile.replicas()
             .forEach(node -> movable.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile));

@@ -8,10 +8,8 @@ import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.NodeInfo.Drain;
 import io.gridfold.ledger.Tile;
-import io.gridfold.reading.Box;
 import io.gridfold.reading.Tags;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -20,8 +18,6 @@ import java.util.Objects;
  * nodes, and accepting a loss.
  */
 final class CommandRunner implements Policy {
-  private static final int PLACES_PER_TILE = 40;
-
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final Map<String, AdminCommand> commands = new LinkedHashMap<>();
@@ -59,6 +55,7 @@ final class CommandRunner implements Policy {
       return;
     }
     var placement = Placement.withTiles(context, heartbeats);
+    var placer = new LayerPlacer(context, placement);
     for (AdminCommand command : commands.values()) {
       Dataset dataset = draft.map.dataset(command.name());
       switch (command.kind()) {
@@ -69,7 +66,7 @@ final class CommandRunner implements Policy {
           } else if (hasRoomForDataset(draft)) {
             long horizonMillis =
                 clocks == null ? 0 : clocks.agreedHorizon(command.retentionMillis());
-            create(draft, command, horizonMillis, placement);
+            create(draft, command, horizonMillis, placer);
           }
         }
         case RETAIN ->
@@ -78,7 +75,7 @@ final class CommandRunner implements Policy {
                     Objects.requireNonNull(dataset),
                     command.retentionMillis(),
                     Objects.requireNonNull(clocks));
-        case DECLARE -> declare(draft, command, placement);
+        case DECLARE -> declare(draft, command, placer);
         case DELETE -> {
           int id = Objects.requireNonNull(dataset).id();
           draft.removedDatasets.add(id);
@@ -104,7 +101,7 @@ final class CommandRunner implements Policy {
     return draft.map.datasets().size() + draft.datasets.size() < Dataset.MAX_COUNT;
   }
 
-  private static void declare(Draft draft, AdminCommand command, Placement placement) {
+  private static void declare(Draft draft, AdminCommand command, LayerPlacer placer) {
     Dataset dataset = draft.map.dataset(command.name());
     Tags tags = command.tagsFor(dataset);
     if (dataset != null) {
@@ -114,31 +111,14 @@ final class CommandRunner implements Policy {
         HorizonMoves.renewStreams(draft);
       }
     } else if (hasRoomForDataset(draft)) {
-      create(draft, command, 0, placement);
+      create(draft, command, 0, placer);
       draft.datasets.add(draft.datasets.removeLast().with(tags));
     }
   }
 
-  /**
-   * A large cluster's load would swamp one tile, which must then still hand its rows over. So there
-   * the first write draws a layer, if it has rows enough.
-   */
   private static void create(
-      Draft draft, AdminCommand command, long horizonMillis, Placement placement) {
-    var points =
-        command.places().stream()
-            .map(at -> new Traffic.Point(at.lonE7(), at.latE7(), 0, 1))
-            .toList();
-    int tiles =
-        draft.map.isLarge() ? Math.min(TileCounts.FEW_TILES, points.size() / PLACES_PER_TILE) : 1;
-    draft.addLayer(
-        draft.addDataset(command.name(), command.retentionMillis(), horizonMillis),
-        Tile.Stage.FIRST,
-        LayerDrawing.of(Box.ALL, points, tiles).boxes(),
-        () -> {
-          List<NodeId> replicas = placement.fill(List.of(), Placement.Measure.HEAT);
-          replicas.forEach(node -> placement.addTile(node, Placement.CORES_PER_NEW_TILE, 0));
-          return replicas;
-        });
+      Draft draft, AdminCommand command, long horizonMillis, LayerPlacer placer) {
+    int dataset = draft.addDataset(command.name(), command.retentionMillis(), horizonMillis);
+    FirstLayers.add(draft, dataset, Tile.Stage.FIRST, command.places(), placer);
   }
 }

@@ -6,6 +6,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
+import io.gridfold.ledger.LeaderMessage.FirstPlaces;
 import io.gridfold.ledger.LeaderMessage.Join;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +30,7 @@ final class Controller {
   private final Traffic traffic;
   private final Membership membership;
   private final CommandRunner commands;
+  private final FirstLayers firstLayers;
   private final Prefixes prefixes;
   private final Retention retention;
   private final List<Policy> quick;
@@ -49,6 +51,7 @@ final class Controller {
     traffic = new Traffic(context);
     membership = new Membership(context, heartbeats, reach, consensus, voters);
     commands = new CommandRunner(context, heartbeats);
+    firstLayers = new FirstLayers(context, heartbeats);
     prefixes = new Prefixes(context, heartbeats, traffic);
     retention = new Retention(context, heartbeats, () -> ticks * TICK_NANOS);
     quick =
@@ -81,6 +84,11 @@ final class Controller {
   void onCommand(AdminCommand command) {
     commands.onCommand(command);
     due.add(commands);
+  }
+
+  void onFirstPlaces(FirstPlaces first) {
+    firstLayers.onPlaces(first);
+    due.add(firstLayers);
   }
 
   void onHeartbeat(Heartbeat beat) {

@@ -1,6 +1,8 @@
 package io.gridfold.control;
 
+import io.gridfold.control.Placement.Heat;
 import io.gridfold.control.Traffic.Point;
+import io.gridfold.env.Tuning;
 import io.gridfold.reading.Box;
 import java.util.Comparator;
 import java.util.List;
@@ -11,12 +13,13 @@ import java.util.stream.Stream;
  * Divides the world, or one tile's place, into boxes of about equal weight, by a k-d tree over
  * sampled points.
  *
- * @param heaviest the weight of the heaviest box; points that coincide cannot be parted
+ * @param boxes in the tree's order, so that neighbours mostly follow each other
+ * @param points those in each box
  */
-record LayerDrawing(List<Box> boxes, double heaviest) {
+record LayerDrawing(List<Box> boxes, List<List<Point>> points) {
   static LayerDrawing of(Box world, List<Point> points, int tiles) {
     if (tiles < 2 || points.size() < 2) {
-      return new LayerDrawing(List.of(world), weight(points));
+      return new LayerDrawing(List.of(world), List.of(points));
     }
     boolean byLon = isWide(points);
     for (boolean lon : new boolean[] {byLon, !byLon}) {
@@ -41,10 +44,21 @@ record LayerDrawing(List<Box> boxes, double heaviest) {
                 tiles - lowTiles);
         return new LayerDrawing(
             Stream.concat(below.boxes.stream(), above.boxes.stream()).toList(),
-            Math.max(below.heaviest, above.heaviest));
+            Stream.concat(below.points.stream(), above.points.stream()).toList());
       }
     }
     return of(world, points, 1);
+  }
+
+  /** The weight of the heaviest box. Points that coincide cannot be parted. */
+  double heaviest() {
+    return points.stream().mapToDouble(LayerDrawing::weight).max().orElseThrow();
+  }
+
+  List<Heat> heats(Tuning tuning) {
+    return points.stream()
+        .map(own -> Heat.of(weight(own), own.stream().mapToDouble(Point::searching).sum(), tuning))
+        .toList();
   }
 
   static double weight(List<Point> points) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** One pass over the tiles: the copies that it starts, and the load that they will bring. */
 final class MovePlan {
   /** Below this many cores, a tile is placed by its size. */
-  private static final double WARM_CORES = Placement.CORES_PER_TILE / 5;
+  static final double WARM_CORES = Placement.CORES_PER_TILE / 5;
 
   /** The same for a tile that is only read. One query on a cold disk must not get it copied. */
   private static final double WARM_READ_CORES = 10 * WARM_CORES;

@@ -42,8 +42,11 @@ record OldLayer(Box span, List<Shape> shapes, Map<Shape, List<Point>> points) {
         .allMatch(shape -> shape.box().untilMillis() <= until)) {
       return old;
     }
-    Shape one = old.heaviestShape();
-    return new OldLayer(one.box(), List.of(one), Map.of(one, old.pointsIn(one)));
+    return old.only(old.heaviestShape());
+  }
+
+  OldLayer only(Shape one) {
+    return new OldLayer(one.box(), List.of(one), Map.of(one, pointsIn(one)));
   }
 
   static Map<Shape, List<Point>> byTile(Tiling tiling, List<Point> points) {
@@ -73,7 +76,11 @@ record OldLayer(Box span, List<Shape> shapes, Map<Shape, List<Point>> points) {
     return points.values().stream().mapToDouble(LayerDrawing::weight).sum();
   }
 
-  Shape heaviestShape() {
+  double heaviest() {
+    return weight(heaviestShape());
+  }
+
+  private Shape heaviestShape() {
     return Collections.max(points.keySet(), Comparator.comparingDouble(this::weight));
   }
 }

@@ -1,12 +1,14 @@
 package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +29,8 @@ final class Placement {
   /** Writing a tile at the rate that it is sized for takes about this much of a core. */
   static final double CORES_PER_TILE = 0.025;
 
-  /** What a replica of a new layer is expected to take, with its queries. */
-  static final double CORES_PER_NEW_TILE = 8 * CORES_PER_TILE;
+  /** The share of a node's cores that its clients and streams leave for tiles. */
+  private static final double TILES_SHARE = 0.5;
 
   /**
    * A copy that a tile needs must leave its node's reserve. One that it can do without, twice that.
@@ -45,8 +47,23 @@ final class Placement {
     STREAMS
   }
 
+  /** The cores that a tile takes: to write on each replica, and to search on all together. */
+  record Heat(double writing, double searching) {
+    static Heat of(double rowsPerSecond, double searching, Tuning tuning) {
+      return new Heat(rowsPerSecond / tuning.tileRowsPerSecond() * CORES_PER_TILE, searching);
+    }
+
+    double coresOfEach(int replicas) {
+      return writing + searching / replicas;
+    }
+  }
+
   private static final class Load {
     double heat;
+
+    /** The part of the heat that is not the tiles'. */
+    double ownHeat;
+
     double rows;
     double streams;
 
@@ -60,6 +77,8 @@ final class Placement {
 
   private final Map<NodeId, Load> loads = new HashMap<>();
   private final Map<Integer, LastHeartbeats.Activity> activities = new HashMap<>();
+
+  private final Map<Measure, NodeQueue> queues = new EnumMap<>(Measure.class);
 
   /** Thousands of tiles share a few replica sets. */
   private final Map<List<NodeId>, Integer> spreads = new HashMap<>();
@@ -81,6 +100,7 @@ final class Placement {
         loadOf(voter).streams += 4;
         addTile(voter, 0.01 * Math.min(map.nodes().size(), 50), 0);
       }
+      loads.values().forEach(load -> load.ownHeat = load.heat);
     }
   }
 
@@ -107,9 +127,11 @@ final class Placement {
 
   /** The cores that one replica of the tile takes. */
   double heat(Tile tile) {
-    LastHeartbeats.Activity activity = activity(tile);
-    return activity.rowsPerSecond() / context.tuning().tileRowsPerSecond() * CORES_PER_TILE
-        + activity.queryCores() / tile.replicas().size();
+    return heatOf(tile).coresOfEach(tile.replicas().size());
+  }
+
+  Heat heatOf(Tile tile) {
+    return Heat.of(activity(tile).rowsPerSecond(), activity(tile).queryCores(), context.tuning());
   }
 
   long rows(Tile tile) {
@@ -135,10 +157,33 @@ final class Placement {
     return load(node, Measure.HEAT) + cores / Math.max(1, info(node).cores());
   }
 
+  /** The cores that a node has for tiles. */
+  private double room(NodeId node) {
+    return Math.max(1, info(node).cores()) * Math.max(0.01, TILES_SHARE - loadOf(node).ownHeat);
+  }
+
+  /** How much of that its tiles would take, with this many cores more to do. */
+  double usedRoom(NodeId node, double cores) {
+    return (heatWith(node, cores) - loadOf(node).ownHeat)
+        * Math.max(1, info(node).cores())
+        / room(node);
+  }
+
+  /** The sets that the working nodes make. They lack the nodes that are not fit. */
+  ReplicaSets replicaSets() {
+    var model = bestSet().stream().map(this::info).filter(this::isFit).toList();
+    var working =
+        context.map().nodes().stream()
+            .filter(node -> model.contains(node) || (isFit(node) && !spares.contains(node.id())))
+            .toList();
+    return new ReplicaSets(working, model, this::room);
+  }
+
   void addTile(NodeId node, double cores, long rows) {
     Load load = loadOf(node);
     load.heat += cores / Math.max(1, info(node).cores());
     load.rows += (double) rows;
+    onLoadChanged(node);
   }
 
   void addIncoming(NodeId node, Tile tile) {
@@ -162,7 +207,10 @@ final class Placement {
   }
 
   void addStream(StreamInfo stream) {
-    stream.replicas().forEach(node -> loadOf(node).streams += node.equals(stream.writer()) ? 3 : 1);
+    for (NodeId node : stream.replicas()) {
+      loadOf(node).streams += node.equals(stream.writer()) ? 3 : 1;
+      onLoadChanged(node);
+    }
   }
 
   boolean isFit(NodeInfo node) {
@@ -206,15 +254,21 @@ final class Placement {
             && (node = next(start, preferred::contains, Measure.HEAT)) != null; ) {
       start.add(node);
     }
-    List<NodeId> set = fill(start, Measure.HEAT);
-    return start.isEmpty() ? set : refill(set);
+    return mend(fill(start, Measure.HEAT));
   }
 
-  /** The first replicas of an earlier tile, unless a new set would be a better one. */
-  List<NodeId> refill(List<NodeId> earlier) {
-    List<NodeId> same = earlier.stream().limit(COPIES).toList();
-    List<NodeId> fresh = fill(List.of(), Measure.HEAT);
-    return quality(same) >= quality(fresh) ? same : fresh;
+  /** Makes a set as good as any, and keeps as many of its first nodes as it can. */
+  List<NodeId> mend(List<NodeId> set) {
+    List<NodeId> mended = set.stream().limit(COPIES).toList();
+    List<NodeId> fit = set.stream().filter(node -> isFit(info(node))).limit(COPIES).toList();
+    for (int kept = fit.size(); kept >= 0 && quality(mended) < quality(bestSet()); kept--) {
+      mended = fill(fit.subList(0, kept), Measure.HEAT);
+    }
+    return mended;
+  }
+
+  private List<NodeId> bestSet() {
+    return fill(List.of(), Measure.HEAT);
   }
 
   /** Orders replica sets as {@link #fill} prefers them. */
@@ -260,42 +314,24 @@ final class Placement {
 
   /** The best node to stand beside these, fit or not, or null. */
   @Nullable NodeId best(List<NodeId> beside, Predicate<NodeInfo> allowed, Measure measure) {
-    var others = beside.stream().map(this::info).toList();
-    var machineLoads = new HashMap<String, Double>();
-    for (NodeId node : loads.keySet()) {
-      if (context.map().node(node) instanceof NodeInfo info) {
-        machineLoads.merge(info.machine(), load(node, measure), Double::sum);
-      }
-    }
-    NodeId best = null;
-    int bestRank = Integer.MAX_VALUE;
-    double bestLoad = 0;
-    for (NodeInfo node : context.map().nodes()) {
-      if (beside.contains(node.id()) || !allowed.test(node)) {
-        continue;
-      }
-      int rank =
-          (node.isLeaving() ? 16 : 0)
-              + (node.isUp() ? 0 : 4)
-              + (heartbeats.isFull(node.id()) ? 2 : 0);
-      for (NodeInfo other : others) {
-        rank |=
-            (other.machine().equals(node.machine()) ? 8 : 0)
-                | (other.zone().equals(node.zone()) ? 1 : 0);
-      }
-      rank = 2 * rank + (isSpared(node.id(), measure) ? 1 : 0);
-      // Among idle nodes, one on the idlest machine, and then the emptiest: that is what spreads
-      // history over all the disks.
-      double load =
-          load(node.id(), measure)
-              + (machineLoads.getOrDefault(node.machine(), 0.0) - load(node.id(), measure)) * 1e-3
-              + load(node.id(), Measure.ROWS) * 1e-15;
-      if (rank < bestRank || (rank == bestRank && load < bestLoad)) {
-        best = node.id();
-        bestRank = rank;
-        bestLoad = load;
-      }
-    }
-    return best;
+    return queues
+        .computeIfAbsent(measure, this::newQueue)
+        .best(beside.stream().map(this::info).toList(), allowed);
+  }
+
+  private NodeQueue newQueue(Measure measure) {
+    return new NodeQueue(
+        context.map().nodes(),
+        node ->
+            (node.isLeaving() ? NodeQueue.LEAVING : 0)
+                | (node.isUp() ? 0 : NodeQueue.DOWN)
+                | (heartbeats.isFull(node.id()) ? NodeQueue.FULL : 0)
+                | (isSpared(node.id(), measure) ? NodeQueue.SPARE : 0),
+        node -> load(node, measure),
+        node -> load(node, Measure.ROWS));
+  }
+
+  private void onLoadChanged(NodeId node) {
+    queues.values().forEach(queue -> queue.onChanged(node));
   }
 }

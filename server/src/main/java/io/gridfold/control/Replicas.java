@@ -181,36 +181,26 @@ final class Replicas implements Policy {
   }
 
   /**
-   * Adds readers on nodes that are cooler than the replicas are. Queries choose among them by their
-   * waits, so those of a closed tile cost only their copies, and it may treble them at once. Those
-   * of an open tile must also write its rows. They must be far cooler, or an overload would add
-   * readers everywhere, and they would keep it going.
+   * Adds all the readers that a tile's searches need at once. Each must stay cooler than the
+   * replicas are, or a general overload would add readers everywhere, and they would keep it going.
    */
   private void addReaders(MovePlan plan, Tile tile) {
     Placement placement = plan.placement;
     int replicas = tile.replicas().size();
-    double cores = placement.activity(tile).queryCores();
-    boolean open = tile.box().untilMillis() == Box.FOREVER;
+    Placement.Heat heat = placement.heatOf(tile);
     var readers = new ArrayList<NodeId>();
-    while (readers.size() < (open ? replicas : 2 * replicas)
-        && cores > scaled(ADD_READER_CORES) * (replicas + readers.size())) {
+    while (heat.searching() > scaled(ADD_READER_CORES) * (replicas + readers.size())) {
       NodeId node =
           plan.candidate(
               tile,
               Stream.concat(tile.replicas().stream(), readers.stream()).toList(),
               Placement.RESERVES_AFTER_MOVE);
-      // A spare would bring no core that the replicas lack.
-      if (node == null || placement.isSpared(node, Placement.Measure.HEAT)) {
-        break;
-      }
-      double relief = open ? cores / replicas - cores / (replicas + readers.size() + 1) : 0;
       double theirs =
-          tile.replicas().stream()
-              .mapToDouble(one -> placement.heatWith(one, -relief))
-              .average()
-              .orElseThrow();
-      if (placement.heatWith(node, 0) * (open ? Balancer.WARM_RATIO : 1) > theirs
-          || (open && placement.heatWith(node, placement.heat(tile) - relief) > theirs)) {
+          tile.replicas().stream().mapToDouble(one -> placement.heatWith(one, 0)).sum() / replicas;
+      // A spare would bring no core that the replicas lack.
+      if (node == null
+          || placement.isSpared(node, Measure.HEAT)
+          || placement.heatWith(node, heat.coresOfEach(replicas + readers.size() + 1)) > theirs) {
         break;
       }
       readers.add(node);
@@ -228,7 +218,7 @@ final class Replicas implements Policy {
   private boolean isOutgrown(MovePlan plan, Tile tile) {
 
     return tile.box().untilMillis() == Box.FOREVER
-        && (plan.placement.activity(tile).rowsPerSecond() > LayerJudge.HEAVY * USUAL_ROWS_PER_SECOND
+        && (usualTiles(plan.placement.activity(tile).rowsPerSecond()) > LayerJudge.HEAVY
             || !tile.replicas().stream().allMatch(heartbeats::keepsUp));
   }
 
@@ -242,7 +232,11 @@ final class Replicas implements Policy {
 
   /** A tile that is sized for fewer rows than usual is sized for fewer queries too. */
   private double scaled(double cores) {
-    return cores * Math.min(1, context.tuning().tileRowsPerSecond() / USUAL_ROWS_PER_SECOND);
+    return cores * Math.min(1, usualTiles(context.tuning().tileRowsPerSecond()));
+  }
+
+  private double usualTiles(double rowsPerSecond) {
+    return rowsPerSecond * context.tuning().rowWeight() / USUAL_ROWS_PER_SECOND;
   }
 
   private void dropWorst(MovePlan plan, Tile tile) {

@@ -7,9 +7,9 @@ import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Box;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,24 +17,17 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Plans a new layer of tiles for a dataset when its busiest {@link OldLayer} is uneven, too coarse,
- * too fine or too large, or when the feed outruns the copy of a tile. The new layer takes over from
- * some time on, and history stays where it is.
+ * too fine, too large or misplaced, or when the feed outruns the copy of a tile. The new layer
+ * takes over from some time on, and history stays where it is.
  */
 final class Retiler implements Policy {
   private static final Logger LOG = LoggerFactory.getLogger(Retiler.class);
   private static final double WORTHWHILE = 1.4;
-
-  /** With fewer, pairs would be too coarse to give the voters a smaller share. */
-  private static final int PAIRED_TILES = 40;
-
-  /** Queries follow a crowd, so each replica of a piece is expected to take this much. */
-  private static final double CORES_PER_PIECE = 1;
 
   private final Context context;
   private final LastHeartbeats heartbeats;
@@ -123,157 +116,130 @@ final class Retiler implements Policy {
     for (Set<Shape> layer : byLayer.values()) {
       long from = takeOver.aheadMillis(dataset, layer.iterator().next().box());
       if (from < Box.FOREVER) {
-        goOn(draft, dataset, List.copyOf(layer), from);
+        goOn(draft, dataset, List.copyOf(layer), from, false);
       }
     }
     return draft.addedTiles() > 0;
   }
 
   private void redraw(Draft draft, int dataset, OldLayer old, LayerJudge.Verdict verdict) {
-    Tiling tiling = draft.map.tiling(dataset);
     Box span = old.span();
     List<Shape> layer = old.shapes();
-    int most = counts.most();
     int count = verdict.count();
     boolean small =
-        tiling.overlapping(span).stream().mapToLong(judge::rows).sum()
+        draft.map.tiling(dataset).overlapping(span).stream().mapToLong(judge::rows).sum()
             < context.tuning().tileMaxRows() / 32;
-    boolean onlyUneven = !verdict.large() && !verdict.fine();
+    boolean onlyUneven = !verdict.large() && !verdict.fine() && !verdict.misplaced();
     if (onlyUneven
         && !small
         && layer.size() > Math.max(1, count / 2)
-        && layer.size() < 2 * most
-        && splitHotTiles(draft, dataset, count)) {
+        && layer.size() < 2 * counts.most()
+        && divideHotTiles(draft, dataset, count)) {
       return;
     }
     long from = onlyUneven && small ? span.fromMillis() : takeOver.millis(dataset, span);
-    if (from == span.fromMillis() && verdict.large()) {
-      // All the rows move, so only more tiles make them smaller.
-      count = Math.max(count, Math.min(2 * layer.size(), 4 * most));
+    if (from >= span.untilMillis()) {
+      return;
+    }
+    boolean movesAll = from == span.fromMillis();
+    if (movesAll && verdict.large()) {
+      // Only more tiles make them smaller.
+      count = Math.max(count, Math.min(2 * layer.size(), 4 * counts.most()));
     }
     if (layer.size() == 1 && verdict.uneven() && draft.map.isLarge()) {
       // A lone tile throttles a heavy feed, so the sample understates it, and each redraw is slow.
-      count = Math.max(count, Math.min(most, TileCounts.FEW_TILES));
+      count = Math.max(count, Math.min(counts.most(), TileCounts.FEW_TILES));
     }
-    if (from > span.fromMillis() && from < span.untilMillis() && mayGoOn(layer, verdict)) {
-      goOn(draft, dataset, layer, from);
+    if (!movesAll && mayGoOn(old, count)) {
+      goOn(draft, dataset, layer, from, verdict.misplaced());
       return;
     }
-    var drawing = LayerDrawing.of(span.during(from, span.untilMillis()), verdict.points(), count);
-    boolean better = drawing.heaviest() * WORTHWHILE < verdict.heaviest();
-    if (from < span.untilMillis() && (better || (!onlyUneven && from > span.fromMillis()))) {
-      // The old layer's heat will leave it, and its nodes would then have too little to do.
-      var placement = Placement.withTiles(context, heartbeats);
-      layer.forEach(shape -> placement.cool(Objects.requireNonNull(draft.map.tile(shape.tile()))));
-      addLayer(draft, dataset, drawing, layer, placement, Placement.CORES_PER_NEW_TILE);
+    var drawing =
+        LayerDrawing.of(span.during(from, span.untilMillis()), judge.searchedPoints(old), count);
+    if (drawing.heaviest() * WORTHWHILE < old.heaviest() || (!onlyUneven && !movesAll)) {
+      addLayers(draft, dataset, List.of(drawing), layer);
     }
   }
 
   /**
-   * Whether a layer's only fault is its size. One with few tiles is drawn afresh all the same,
-   * since that is what spreads its history over all the nodes.
+   * Whether a layer may go on as it is. A few tiles are drawn and placed afresh all the same, which
+   * spreads their history with no copying, unless the other nodes would be cold.
    */
-  private boolean mayGoOn(List<Shape> layer, LayerJudge.Verdict verdict) {
+  private boolean mayGoOn(OldLayer old, int count) {
+    List<Shape> layer = old.shapes();
     return Placement.hasSpareNodes(context.map())
-        && layer.size() >= context.map().nodes().size()
-        && layer.size() * WORTHWHILE > verdict.count()
-        && layer.size() < verdict.count() * WORTHWHILE
+        && (layer.size() >= TileCounts.FEW_TILES || context.hasManySmallNodes())
+        && layer.size() * WORTHWHILE > count
+        && layer.size() < count * WORTHWHILE
         && layer.stream().allMatch(shape -> shape.layer() == layer.getFirst().layer())
-        && verdict.heaviest()
-            < LayerJudge.UNEVEN * LayerDrawing.weight(verdict.points()) / layer.size();
-  }
-
-  /** The same boxes on the same nodes, so that a window over both layers is still in one place. */
-  private void goOn(Draft draft, int dataset, List<Shape> layer, long fromMillis) {
-    LOG.info("planning {} tiles from time {} on, as the last ones lay", layer.size(), fromMillis);
-    var placement = Placement.withTiles(context, heartbeats);
-    Iterator<Shape> old = layer.iterator();
-    judge.forget(dataset);
-    draft.addLayer(
-        dataset,
-        Tile.Stage.PLANNED,
-        layer.stream()
-            .map(shape -> shape.box().during(fromMillis, shape.box().untilMillis()))
-            .toList(),
-        () ->
-            placement.refill(Objects.requireNonNull(draft.map.tile(old.next().tile())).replicas()));
+        && old.heaviest() < LayerJudge.UNEVEN * old.weight() / layer.size();
   }
 
   /**
    * Divides only the tiles that are far above their share, and says whether there were any. Queries
-   * elsewhere then meet no more tiles than before.
+   * elsewhere then meet no more nodes than before.
    */
-  private boolean splitHotTiles(Draft draft, int dataset, int count) {
+  private boolean divideHotTiles(Draft draft, int dataset, int count) {
     OldLayer now =
         OldLayer.busiest(draft.map.tiling(dataset), traffic.latestPoints(dataset, 128 * count));
     if (now == null) {
       return false;
     }
-    var placement = Placement.withTiles(context, heartbeats);
     double share = now.weight() / count;
-    double hot = Math.min(LayerJudge.UNEVEN * share, now.weight(now.heaviestShape()));
+    var drawings = new LinkedHashMap<Shape, LayerDrawing>();
     for (Shape shape : now.shapes()) {
       double weight = now.weight(shape);
-      if (weight >= hot) {
-        Box box = shape.box();
-        Box rest = box.during(takeOver.millis(dataset, box), box.untilMillis());
-        int pieces = (int) Math.max(2, Math.round(weight / share));
-        // Two for each set are even, and more would only add to the nodes that a box meets.
-        pieces = draft.map.isLarge() ? Math.min(pieces, 2 * workingSets()) : pieces;
-        var drawing = LayerDrawing.of(rest, now.pointsIn(shape), pieces);
+      if (weight >= Math.min(LayerJudge.UNEVEN * share, now.heaviest())) {
+        Box rest =
+            shape.box().during(takeOver.millis(dataset, shape.box()), shape.box().untilMillis());
+        int pieces =
+            (int)
+                Math.max(2, Math.round(weight / Math.max(share, counts.leastPieceRowsPerSecond())));
+        var drawing = LayerDrawing.of(rest, judge.searchedPoints(now.only(shape)), pieces);
         if (!rest.isEmpty() && drawing.heaviest() * WORTHWHILE < weight) {
-          addLayer(draft, dataset, drawing, List.of(shape), placement, CORES_PER_PIECE);
-          hotCounter.accept(1);
+          drawings.put(shape, drawing);
         }
       }
     }
-    return draft.addedTiles() > 0;
+    hotCounter.accept(drawings.size());
+    addLayers(draft, dataset, List.copyOf(drawings.values()), List.copyOf(drawings.keySet()));
+    return !drawings.isEmpty();
+  }
+
+  /** Each drawing is a layer, but they are placed as one. */
+  private void addLayers(
+      Draft draft, int dataset, List<LayerDrawing> drawings, List<Shape> replaced) {
+    var heats = drawings.stream().flatMap(one -> one.heats(context.tuning()).stream()).toList();
+    var sets =
+        LayerPlacer.of(context, heartbeats).place(dataset, judge.tiles(replaced), heats).iterator();
+    drawings.forEach(
+        one -> addLayer(draft, dataset, one.boxes(), sets, replaced.size() / drawings.size()));
+  }
+
+  /** Plans the same boxes again. */
+  private void goOn(
+      Draft draft, int dataset, List<Shape> layer, long fromMillis, boolean elsewhere) {
+    List<Tile> old = judge.tiles(layer);
+    var placer = LayerPlacer.of(context, heartbeats);
+    addLayer(
+        draft,
+        dataset,
+        layer.stream()
+            .map(shape -> shape.box().during(fromMillis, shape.box().untilMillis()))
+            .toList(),
+        (elsewhere ? placer.place(dataset, old, placer.heats(old)) : placer.keep(old)).iterator(),
+        layer.size());
   }
 
   private void addLayer(
-      Draft draft,
-      int dataset,
-      LayerDrawing drawing,
-      List<Shape> replaced,
-      Placement placement,
-      double coresEach) {
+      Draft draft, int dataset, List<Box> boxes, Iterator<List<NodeId>> sets, int replaced) {
     LOG.info(
         "planning {} tiles for dataset {} from time {} on, in place of {}",
-        drawing.boxes().size(),
+        boxes.size(),
         Objects.requireNonNull(draft.map.dataset(dataset)).name(),
-        drawing.boxes().getFirst().fromMillis(),
-        replaced.size());
+        boxes.getFirst().fromMillis(),
+        replaced);
     judge.forget(dataset);
-    int count = drawing.boxes().size();
-    // Where there are tiles enough, neighbours share their nodes, so that a box meets fewer nodes.
-    boolean enough =
-        count == 2 * workingSets() || count > Math.max(PAIRED_TILES, 5 * workingSets());
-    int together = enough && draft.map.isLarge() ? 2 : 1;
-    Set<NodeId> warm = warmNodes(replaced);
-    var sets = new ArrayList<List<NodeId>>();
-    for (int i = 0; i < count; i++) {
-      sets.add(i % together == 0 ? placement.fillAround(warm) : sets.getLast());
-      sets.getLast().forEach(node -> placement.addTile(node, coresEach, 0));
-    }
-    draft.addLayer(dataset, Tile.Stage.PLANNED, drawing.boxes(), sets.iterator()::next);
-  }
-
-  /**
-   * The nodes that should hold most replicas of the next tiles. A small node that has held none has
-   * compiled none of the store, and one tile with two such replicas would hold up every write. A
-   * few tiles' nodes are too few to start from.
-   */
-  private Set<NodeId> warmNodes(List<Shape> replaced) {
-    return context.hasManySmallNodes() && replaced.size() >= TileCounts.FEW_TILES
-        ? replaced.stream()
-            .flatMap(shape ->
-                Objects.requireNonNull(context.map().tile(shape.tile())).replicas().stream())
-            .collect(Collectors.toSet())
-        : Set.of();
-  }
-
-  /** How many sets of replicas the nodes make, without the voters. */
-  private int workingSets() {
-    return Math.max(1, context.map().nodes().size() / Placement.COPIES - 1);
+    draft.addLayer(dataset, Tile.Stage.PLANNED, boxes, sets::next);
   }
 }

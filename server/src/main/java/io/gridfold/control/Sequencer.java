@@ -73,6 +73,7 @@ public final class Sequencer {
     switch (message) {
       case LeaderMessage.Report report -> onReport(report);
       case LeaderMessage.Join join -> controller.onJoin(join);
+      case LeaderMessage.FirstPlaces first -> controller.onFirstPlaces(first);
       case LeaderMessage.AdminCommand command -> controller.onCommand(command);
     }
     wake();

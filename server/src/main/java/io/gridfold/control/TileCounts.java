@@ -26,6 +26,16 @@ record TileCounts(Context context, LastHeartbeats heartbeats) {
         : Math.max(Math.max(FEW_TILES, tiles.size()), wanted(2 * stored));
   }
 
+  /**
+   * Most boxes in a crowd meet half of its pieces, and in a large cluster each piece then costs a
+   * message. So they are half as heavy as a tile may be, and readers spread their searches.
+   */
+  double leastPieceRowsPerSecond() {
+    return context.map().isLarge() && !context.tuning().isSmall()
+        ? LayerJudge.HEAVY / 2 * context.tuning().tileRowsPerSecond()
+        : 0;
+  }
+
   /** Enough replicas to keep every core writing. More would add messages and no speed. */
   int most() {
     int cores =

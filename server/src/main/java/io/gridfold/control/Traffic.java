@@ -13,8 +13,16 @@ import java.util.TreeMap;
 
 /** The last few seconds of the nodes' samples of what is being written. Owned by the main loop. */
 final class Traffic {
-  /** A sampled row, and how many rows a second it stands for. */
-  record Point(int lonE7, int latE7, long timeMillis, double weight) {}
+  /** A sampled row, how many rows a second it stands for, and the cores that search those. */
+  record Point(int lonE7, int latE7, long timeMillis, double weight, double searching) {
+    Point(int lonE7, int latE7, long timeMillis, double weight) {
+      this(lonE7, latE7, timeMillis, weight, 0);
+    }
+
+    Point searchedBy(double cores) {
+      return new Point(lonE7, latE7, timeMillis, weight, cores);
+    }
+  }
 
   private record Heard(long atNanos, TrafficSampler.Sample sample) {}
 

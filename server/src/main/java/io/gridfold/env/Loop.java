@@ -12,6 +12,11 @@ public interface Loop extends Executor {
   /** Monotonic time, for time-outs and pacing only. Any thread may read it. */
   long nanoTime();
 
+  /** The CPU time of the calling thread, which may be any. Only differences mean something. */
+  default long cpuNanos() {
+    return nanoTime();
+  }
+
   /** Runs the task on this loop, no sooner than the delay. Any thread may call this. */
   void schedule(long delayNanos, Runnable task);
 

@@ -2,31 +2,45 @@ package io.gridfold.intake;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
-import io.gridfold.env.Loop;
+import io.gridfold.env.Tuning;
 import io.gridfold.ledger.AdminCommands;
+import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage.AdminCommand.Place;
+import io.gridfold.ledger.LeaderMessage.FirstPlaces;
 import io.gridfold.reading.Rows;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Holds the writes to a dataset that does not exist, while it is created. Owned by the main loop.
+ * Holds the writes to a dataset that does not exist, while it is created, and those to an empty one
+ * while it gets its first layer. Owned by the main loop.
  */
 final class DatasetCreator {
   private static final int MOST_PLACES = 1_024;
 
-  private final Loop loop;
+  /** Past this, the writes go to the lone tile, well before their clients give up. */
+  private static final long LAYER_NANOS = 1_500 * Tuning.MILLIS;
+
+  private static final long LOOK_NANOS = 20 * Tuning.MILLIS;
+
+  private final Context context;
   private final AdminCommands commands;
   private final Consumer<Write> tryAgain;
   private final Map<String, List<Write>> awaitingDataset = new HashMap<>();
+  private final Map<Integer, List<Write>> awaitingLayer = new HashMap<>();
 
-  DatasetCreator(Loop loop, AdminCommands commands, Consumer<Write> tryAgain) {
-    this.loop = loop;
+  /** The datasets whose writes never wait for a layer again. */
+  private final BitSet begun = new BitSet();
+
+  DatasetCreator(Context context, AdminCommands commands, Consumer<Write> tryAgain) {
+    this.context = context;
     this.commands = commands;
     this.tryAgain = tryAgain;
   }
@@ -40,19 +54,47 @@ final class DatasetCreator {
       Runnable retry =
           () -> {
             awaitingDataset.remove(name);
-            waiting.stream().filter(other -> !other.done().isDone()).forEach(tryAgain);
+            release(waiting);
           };
-      loop.after(
-          created,
-          _ -> retry.run(),
-          failure -> {
-            if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
-              waiting.forEach(other -> other.done().completeExceptionally(refusal));
-            }
-            retry.run();
-          });
+      context
+          .loop()
+          .after(
+              created,
+              _ -> retry.run(),
+              failure -> {
+                if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
+                  waiting.forEach(other -> other.done().completeExceptionally(refusal));
+                }
+                retry.run();
+              });
       commands.createIfMissing(name, places(write.rows()), write.seenAdminCut(), created);
     }
+  }
+
+  /** Says whether it has taken the write, to give it back once the dataset has a layer. */
+  boolean holdsForLayer(int dataset, Write write) {
+    if (!begun.get(dataset) && write.rows().size() >= 2 * FirstPlaces.FOR_A_TILE) {
+      begun.set(dataset);
+      List<Place> places = places(write.rows());
+      if (FirstPlaces.areWanted(dataset, context) && places.stream().distinct().count() > 1) {
+        context.sendToLeader(new FirstPlaces(dataset, places));
+        awaitingLayer.put(dataset, new ArrayList<>());
+        awaitLayer(dataset, context.nowNanos() + LAYER_NANOS);
+      }
+    }
+    return awaitingLayer.get(dataset) instanceof List<Write> waiting && waiting.add(write);
+  }
+
+  private void awaitLayer(int dataset, long deadlineNanos) {
+    if (FirstPlaces.areWanted(dataset, context) && context.nowNanos() - deadlineNanos < 0) {
+      context.loop().schedule(LOOK_NANOS, () -> awaitLayer(dataset, deadlineNanos));
+    } else {
+      release(Objects.requireNonNull(awaitingLayer.remove(dataset)));
+    }
+  }
+
+  private void release(List<Write> waiting) {
+    waiting.stream().filter(write -> !write.done().isDone()).forEach(tryAgain);
   }
 
   private static List<Place> places(Rows rows) {

@@ -60,7 +60,7 @@ public final class WriteGateway {
     this.sampler = sampler;
     limits = new WriteLimits(context);
     admitted = new AdmittedWrites(memory);
-    creator = new DatasetCreator(context.loop(), commands, this::enqueue);
+    creator = new DatasetCreator(context, commands, this::enqueue);
     dispatcher = new Dispatcher(context, commands, new Outcomes());
     timer = new BatchTimer(context, this::makeBatches);
     sweeper = new Pacer(context.loop(), () -> 50 * Tuning.MILLIS, this::sweep);
@@ -166,7 +166,7 @@ public final class WriteGateway {
         refuseOutdated(write);
       } else if (dataset == null) {
         creator.createFor(write);
-      } else {
+      } else if (!creator.holdsForLayer(dataset.id(), write)) {
         if (bytes >= context.tuning().pageBytes()) {
           makeBatch(dataset.id(), writes, onBeat, executor);
           writes = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.gridfold.ledger;
 
 import io.gridfold.env.Message;
+import io.gridfold.reading.Box;
 import io.gridfold.reading.Tags;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,28 @@ public sealed interface LeaderMessage extends Message {
       implements LeaderMessage {
     public long seenCut() {
       return seen.cut();
+    }
+  }
+
+  /** Where the rows of a dataset's first large write lie, which waits for a layer drawn by them. */
+  record FirstPlaces(int dataset, List<AdminCommand.Place> places) implements LeaderMessage {
+    public static final int FOR_A_TILE = 40;
+
+    /** Any chunk that is on its way as a tile is born counts as touching it. */
+    private static final int EARLY_CUTS = 50;
+
+    /** Whether a large cluster has the dataset in one tile, which has hardly been written. */
+    public static boolean areWanted(int dataset, Context context) {
+      ClusterMap map = context.map();
+      return map.isLarge()
+          && map.dataset(dataset) != null
+          && map.tiling(dataset).shapes().stream()
+              .limit(1)
+              .anyMatch(shape ->
+                  shape.box().equals(Box.ALL)
+                      && map.tile(shape.tile()) instanceof Tile tile
+                      && tile.stage() == Tile.Stage.FIRST
+                      && context.cuts().lastTouch(tile.id()) < tile.bornAt() + EARLY_CUTS);
     }
   }
 

@@ -7,10 +7,14 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
 
 /** A {@link Loop} on a Netty event loop, whose thread can also serve sockets. */
 final class NettyLoop implements Loop, PeerThreads.SocketLoop {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   /** How long tasks may run before the sockets get a turn. Netty's default is a second. */
   private static final long TASK_TURN_MILLIS = 1;
 
@@ -32,6 +36,11 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
   @Override
   public EventLoop events() {
     return events;
+  }
+
+  @Override
+  public long cpuNanos() {
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   @Override

@@ -116,6 +116,7 @@ public final class Aggregator {
   /** Searches one share. A damaged replica is reported, and its share is absent. */
   public Result compute(Pinned pinned, List<Buckets> parts) {
     long startedAtNanos = context.nowNanos();
+    long cpuNanos = context.loop().cpuNanos();
     Buckets buckets = parts.get(pinned.share().part());
     if (buckets.breakdown() instanceof Breakdown asked) {
       buckets = buckets.with(buckets.fold(), asked.within(mostTallyWords));
@@ -131,7 +132,7 @@ public final class Aggregator {
       return Result.of(pinned.share(), Outcome.OUTDATED);
     }
     long nanos = context.nowNanos() - startedAtNanos;
-    pinned.queryNanos().addAndGet(nanos);
+    pinned.queryNanos().addAndGet(context.loop().cpuNanos() - cpuNanos);
     timer.accept(nanos);
     Totals.setSearchTime(packed, nanos);
     return new Result(pinned.share().number(), Outcome.DONE, packed);

@@ -57,7 +57,8 @@ class LayerDrawingTest {
   @Test
   void onePointCannotBeDivided() {
     var drawing = LayerDrawing.of(Box.ALL, Collections.nCopies(100, new Point(5, 5, 0, 1)), 10);
-    assertEquals(new LayerDrawing(List.of(Box.ALL), 100), drawing);
+    assertEquals(List.of(Box.ALL), drawing.boxes());
+    assertEquals(100, drawing.heaviest());
   }
 
   private static int routedAsByBruteForce(List<Shape> shapes, Rows rows) {

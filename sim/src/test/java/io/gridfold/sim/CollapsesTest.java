@@ -68,7 +68,6 @@ class CollapsesTest {
   }
 
   @Test
-  @ExpectedToFail("small queries: twice")
   void smallNodesTakeNewTilesUnnoticed() {
     assertMeetsItsGoals(Collapse.NEW_TILES_ON_SMALL_NODES, true);
   }

@@ -39,8 +39,9 @@ class HugeRegionsTest {
     Member gateway = withoutTheTile();
     assertEquals(3, answered(gateway, 6, 40_000), "one on each replica");
     assertEquals(6, answered(gateway, 6, 2_000));
-    assertEquals(1, answered(gateway, 1, 300_000));
-    assertEquals(0, answered(gateway, 1, 400_000));
+    // Those searches have brought the tile readers.
+    assertEquals(1, answered(withoutTheTile(), 1, 300_000));
+    assertEquals(0, answered(withoutTheTile(), 1, 400_000));
   }
 
   private Member withoutTheTile() {

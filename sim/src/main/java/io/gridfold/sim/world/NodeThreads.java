@@ -185,6 +185,11 @@ public final class NodeThreads {
     }
 
     @Override
+    public long cpuNanos() {
+      return running == null ? 0 : running.cpuNanos();
+    }
+
+    @Override
     public void execute(Runnable task) {
       thread.execute(task);
     }

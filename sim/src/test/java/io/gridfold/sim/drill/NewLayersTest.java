@@ -68,6 +68,27 @@ class NewLayersTest {
   }
 
   @Test
+  void aDatasetThatWasCreatedEmptyGetsItsLayerBeforeAnyRow() {
+    Rig rig = start(16);
+    var created = rig.anyNode().service().orElseThrow().create("speed");
+    rig.health().await(() -> created.isDone() && tiles(rig).size() == 1, "it is not created");
+    long[] handedOverBytes = {0};
+    world
+        .network()
+        .setSpy((_, _, message) -> {
+          if (message instanceof TileMessage.ScanPage page) {
+            handedOverBytes[0] += page.rows().length;
+          }
+        });
+    Fleet fleet = feed(rig, 4_000, 500, 0);
+    assertTrue(world.runUntil(() -> fleet.acknowledgedRows() > 0, 1_200 * MILLIS));
+    world.runFor(2 * SECONDS);
+    assertEquals(12, tiles(rig).size());
+    assertEquals(0, handedOverBytes[0]);
+    finish(fleet);
+  }
+
+  @Test
   void aFirstLayerAlsoUsesTheMachinesOfTheVoters() {
     Rig rig = Rig.start(world, SETTINGS, 60, 6);
     rig.health().await();
@@ -79,6 +100,25 @@ class NewLayersTest {
       long held =
           rig.cluster().on(machine).stream().map(Member::name).filter(holders::contains).count();
       assertTrue(held >= 4, () -> machine + " has " + held + " of 36 replicas");
+    }
+    finish(fleet);
+  }
+
+  @Test
+  void nodesThatJoinGetTheirShareOfTheFeedByOneNewLayer() {
+    Rig rig = start(3);
+    Fleet fleet = feed(rig, 2_400, 100, 0);
+    world.runFor(6 * SECONDS);
+    long layers = world.meters().count("gridfold_tile_splits_total");
+    for (int i = 0; i < 3; i++) {
+      rig.cluster().join("new" + i, List.of(rig.cluster().members().getFirst().host().id()));
+    }
+    world.runFor(40 * SECONDS);
+    assertEquals(layers + 1, world.meters().count("gridfold_tile_splits_total"));
+    var open = tiles(rig).stream().filter(tile -> tile.toMs() == null).toList();
+    for (Member node : rig.cluster().members()) {
+      long held = open.stream().filter(tile -> tile.replicas().contains(node.name())).count();
+      assertEquals(open.size() / 2.0, (double) held, 1, open::toString);
     }
     finish(fleet);
   }

@@ -1,0 +1,56 @@
+package io.gridfold.control;
+
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.LeaderMessage.AdminCommand.Place;
+import io.gridfold.ledger.LeaderMessage.FirstPlaces;
+import io.gridfold.ledger.Tile;
+import io.gridfold.reading.Box;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Draws a dataset's first layer. A large cluster's load would swamp one tile, which must then still
+ * hand its rows over. So there the first write's places draw it: as the dataset is created, or in
+ * place of the lone tile of one that was created empty.
+ */
+final class FirstLayers implements Policy {
+  private final Context context;
+  private final LastHeartbeats heartbeats;
+  private final Map<Integer, List<Place>> offers = new TreeMap<>();
+
+  FirstLayers(Context context, LastHeartbeats heartbeats) {
+    this.context = context;
+    this.heartbeats = heartbeats;
+  }
+
+  void onPlaces(FirstPlaces first) {
+    offers.put(first.dataset(), first.places());
+  }
+
+  @Override
+  public void plan(Draft draft) {
+    draft.map.plannedTiles().forEach(tile -> offers.remove(tile.shape().dataset()));
+    offers.keySet().removeIf(dataset -> !FirstPlaces.areWanted(dataset, context));
+    if (!offers.isEmpty()) {
+      var placer = LayerPlacer.of(context, heartbeats);
+      offers.forEach((dataset, places) -> add(draft, dataset, Tile.Stage.PLANNED, places, placer));
+      offers.clear();
+    }
+  }
+
+  static void add(
+      Draft draft, int dataset, Tile.Stage stage, List<Place> places, LayerPlacer placer) {
+    var points =
+        places.stream().map(at -> new Traffic.Point(at.lonE7(), at.latE7(), 0, 1)).toList();
+    int tiles =
+        draft.map.isLarge()
+            ? Math.min(TileCounts.FEW_TILES, points.size() / FirstPlaces.FOR_A_TILE)
+            : 1;
+    List<Box> boxes = LayerDrawing.of(Box.ALL, points, tiles).boxes();
+    var sets =
+        placer.place(dataset, List.of(), Collections.nCopies(boxes.size(), LayerPlacer.NEW_TILE));
+    draft.addLayer(dataset, stage, boxes, sets.iterator()::next);
+  }
+}
