@@ -40,4 +40,4 @@ A large plain body still gets 429 at its head if four times its length is not fr
 | `RegionRoom`, `BacklogRoom` | unchanged. Each would fit a claim that never waits |
 | `store.RoomQueue` | unchanged. It counts rows, and a seal must pass the merges that wait, so order of age would be worse |
 
-Only bodies wait. No rule went, the wait is a new one with one new constant, and the code grew by about 170 lines.
+Only bodies wait. No rule went, the wait is a new one with one new constant, and the code grew by about 200 lines.
