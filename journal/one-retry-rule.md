@@ -26,11 +26,12 @@ One rule is new. A share does not go to a replica that would search its files wh
 | --- | --- |
 | a multiple of the last commit's time | Not built. An election would make every batch late, and the budget of 200 is too large to stop that |
 | four times the time since the last batch that was committed elsewhere had left | One formula, which grows by itself while all writers stall. But `aBatchThatLeavesAWriterWithoutCreditIsStoredOnce` failed on 4 of 24 other seeds, where the old code failed on none. We guess that batches left in clumps, since each commit moves that time fourfold |
-| **that time once, and twice the commit's own** | None of 24. It is the old test for being overtaken |
+| that time once and twice the commit's own, but at least four times the commit's | None of 24, and the real runs below used it. But where cuts are slow, `NewLayersTest` stored 74,050 rows a second on its seed, against 99,933 before. On one other seed it stored 98,808, against 97,916 |
+| **the same, with that floor only under the 1.5 s** | It is the old test for being overtaken, and `NewLayersTest` passes. It was run on the tests' own seeds only |
 | also remembering the last commit on a second machine | No gain, see below |
 
 The test of slow disks on every node, `itDoesIfNoCheckpointKeepsTheDiskToItself`, first failed on 5 of 8 other seeds against the old code's 2, and we blamed batches that leave at 1.5 s though all writers are slow.
-That was chance. On 32 more seeds the old code failed 11 times, the last option 11 and the chosen one 9. **So under that overload a third of the seeds leave writes in doubt, before and after.**
+That was chance. On 32 more seeds the old code failed 11 times, the last option 11 and the third 9. **So under that overload a third of the seeds leave writes in doubt, before and after.**
 
 With the second option, `FailoverTest` passed on 17 other seeds and `SlowMachineTest` on 8. `DistantMachineTest` failed on one of 17, on which the old code fails too. 1,500 seeds of random faults passed.
 

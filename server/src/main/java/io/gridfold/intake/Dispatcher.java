@@ -394,6 +394,6 @@ final class Dispatcher {
       return mostNanos;
     }
     long overtakenNanos = context.nowNanos() - last.sentAtNanos + 2 * last.tookNanos;
-    return Math.max(TIMES_USUAL * last.tookNanos, Math.min(overtakenNanos, mostNanos));
+    return Math.min(overtakenNanos, Math.max(TIMES_USUAL * last.tookNanos, mostNanos));
   }
 }
