@@ -4,10 +4,9 @@ import io.gridfold.control.LastHeartbeats.Activity;
 import io.gridfold.tile.Holdings;
 import io.gridfold.tile.Loads;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +19,14 @@ final class Activities {
 
   private static final double LEAST_CORES = 1e-6;
 
-  private final Map<Integer, Activity> byTile = new LinkedHashMap<>();
+  private final Int2ObjectHashMap<Holdings.Load> byTile = new Int2ObjectHashMap<>();
 
   /** The tiles that have a rate. */
-  private final Set<Integer> moving = new HashSet<>();
+  private final Map<Integer, Activity> moving = new HashMap<>();
 
+  private long rows;
+  private long sealedRows;
+  private long sealedBytes;
   private long lastNumber;
   private boolean complete;
 
@@ -33,48 +35,87 @@ final class Activities {
     return complete;
   }
 
-  Collection<Activity> all() {
-    return byTile.values();
+  Collection<Activity> moving() {
+    return moving.values();
+  }
+
+  int count() {
+    return byTile.size();
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  long sealedRows() {
+    return sealedRows;
+  }
+
+  long sealedBytes() {
+    return sealedBytes;
   }
 
   @Nullable Activity of(int tile) {
-    return byTile.get(tile);
+    if (moving.get(tile) instanceof Activity one) {
+      return one;
+    }
+    return byTile.get(tile) instanceof Holdings.Load load ? new Activity(load, 0, 0) : null;
+  }
+
+  /** What an earlier start has checked must be checked again. */
+  void onRestart() {
+    byTile.replaceAll((_, load) -> load.unchecked());
+    moving.replaceAll(
+        (_, one) -> new Activity(one.load().unchecked(), one.rowsPerSecond(), one.queryCores()));
   }
 
   /** Takes a report that came this long after the last. */
   void take(Loads loads, long nanos) {
     complete = loads.whole() || (complete && loads.number() == lastNumber + 1);
     lastNumber = loads.number();
-    loads.gone().forEach(byTile::remove);
-    var news = new LinkedHashMap<Integer, Holdings.Load>();
+    loads.gone().forEach(this::remove);
+    var news = new HashMap<Integer, Holdings.Load>();
     loads.changed().forEach(load -> news.put(load.tile(), load));
     if (loads.whole()) {
-      byTile.keySet().retainAll(news.keySet());
+      byTile.keySet().stream()
+          .filter(tile -> !news.containsKey(tile))
+          .toList()
+          .forEach(this::remove);
     }
-    for (int tile : moving) {
-      if (byTile.get(tile) instanceof Activity unchanged) {
-        news.putIfAbsent(tile, unchanged.load());
-      }
-    }
-    moving.clear();
-    news.values().forEach(load -> byTile.put(load.tile(), next(load, nanos)));
+    moving.forEach((tile, unchanged) -> news.putIfAbsent(tile, unchanged.load()));
+    news.values().forEach(load -> take(load, nanos));
   }
 
-  private Activity next(Holdings.Load load, long nanos) {
-    if (byTile.get(load.tile()) instanceof Activity before) {
-      double rows =
+  private void take(Holdings.Load load, long nanos) {
+    Activity before = of(load.tile());
+    remove(load.tile());
+    byTile.put(load.tile(), load);
+    add(load, 1);
+    if (before != null) {
+      double rate =
           smooth(
               before.rowsPerSecond(), (load.rows() - before.load().rows()) * 1e9 / (double) nanos);
       double cores =
           smooth(
               before.queryCores(),
               (double) (load.queryNanos() - before.load().queryNanos()) / nanos);
-      if (rows > LEAST_ROWS_PER_SECOND || cores > LEAST_CORES) {
-        moving.add(load.tile());
-        return new Activity(load, rows, cores);
+      if (rate > LEAST_ROWS_PER_SECOND || cores > LEAST_CORES) {
+        moving.put(load.tile(), new Activity(load, rate, cores));
       }
     }
-    return new Activity(load, 0, 0);
+  }
+
+  private void remove(int tile) {
+    moving.remove(tile);
+    if (byTile.remove(tile) instanceof Holdings.Load load) {
+      add(load, -1);
+    }
+  }
+
+  private void add(Holdings.Load load, int sign) {
+    rows += sign * load.rows();
+    sealedRows += sign * load.sealedRows();
+    sealedBytes += sign * load.sealedBytes();
   }
 
   private static double smooth(double before, double now) {

@@ -7,11 +7,13 @@ import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +45,7 @@ final class Balancer {
   }
 
   /** Only those of the overloaded nodes that pass the test lose a tile. */
-  void plan(Predicate<NodeId> ripe) {
+  void plan(Collection<Tile> agenda, Predicate<NodeId> ripe) {
     ClusterMap map = plan.draft.map;
     var nodes =
         map.nodes().stream()
@@ -58,9 +60,21 @@ final class Balancer {
     double mean =
         nodes.stream().mapToDouble(node -> placement.load(node, measure)).average().orElseThrow();
     double least = placement.load(nodes.getLast(), measure);
+    var overloaded =
+        nodes.stream()
+            .filter(node ->
+                placement.load(node, measure) > Math.max(ABOVE_MEAN * mean, ratio() * least))
+            .filter(ripe)
+            .toList();
+    if (overloaded.isEmpty()) {
+      return;
+    }
+    var tiles = new TreeSet<>(Comparator.comparingInt(Tile::id));
+    tiles.addAll(agenda);
+    tiles.addAll(Agenda.someOn(map, overloaded));
     var movable = new HashMap<NodeId, List<Tile>>();
     var busy = new HashSet<NodeId>();
-    for (Tile tile : map.tiles()) {
+    for (Tile tile : tiles) {
       if (tile.isPlanned()
           || !tile.incoming().isEmpty()
           || plan.draft.changes(tile)
@@ -74,10 +88,8 @@ final class Balancer {
             .forEach(node -> movable.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile));
       }
     }
-    for (NodeId node : nodes) {
-      if (placement.load(node, measure) > Math.max(ABOVE_MEAN * mean, ratio() * least)
-          && ripe.test(node)
-          && !busy.contains(node)) {
+    for (NodeId node : overloaded) {
+      if (!busy.contains(node)) {
         unload(
             node,
             movable.getOrDefault(node, List.of()),

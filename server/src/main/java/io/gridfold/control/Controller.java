@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class Controller {
   static final long TICK_NANOS = 100 * Tuning.MILLIS;
 
-  /** The slow policies look at every tile, so on a large map they skip some ticks. */
-  private static final int TILES_PER_TICK = 2_000;
-
   final LastHeartbeats heartbeats;
   final Reach reach;
 
@@ -37,7 +34,6 @@ final class Controller {
   private final List<Policy> slow;
   private final LinkedHashSet<Policy> due = new LinkedHashSet<>();
   private long ticks;
-  private long turns;
 
   Controller(
       Context context,
@@ -105,10 +101,9 @@ final class Controller {
     heartbeats.ask();
     traffic.expire();
     due.addAll(quick);
-    if (ticks++ % (1 + context.map().tiles().size() / TILES_PER_TICK) == 0) {
-      due.add(slow.get((int) (turns++ % slow.size())));
-      due.add(slow.get((int) (turns++ % slow.size())));
-    }
+    due.add(slow.get((int) (2 * ticks % slow.size())));
+    due.add(slow.get((int) ((2 * ticks + 1) % slow.size())));
+    ticks++;
   }
 
   boolean isDue() {

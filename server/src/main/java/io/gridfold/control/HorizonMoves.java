@@ -59,7 +59,8 @@ record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft draft) {
 
   void raise(Dataset dataset, long retentionMillis, long horizonMillis) {
     draft.datasets.add(dataset.raised(retentionMillis, horizonMillis));
-    for (Shape shape : draft.map.tiling(dataset.id()).shapes()) {
+    for (Shape shape :
+        draft.map.tiling(dataset.id()).during(Long.MIN_VALUE, horizonMillis).toList()) {
       if (shape.box().untilMillis() <= horizonMillis) {
         draft.removedTiles.add(shape.tile());
       }
@@ -69,7 +70,8 @@ record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft draft) {
   private void lower(Dataset dataset, long retentionMillis, long horizonMillis) {
     draft.datasets.add(
         dataset.lowered(retentionMillis, horizonMillis, draft.map.header().nextIds()));
-    for (Shape shape : draft.map.tiling(dataset.id()).shapes()) {
+    for (Shape shape :
+        draft.map.tiling(dataset.id()).during(Long.MIN_VALUE, dataset.horizonMillis()).toList()) {
       Tile tile = Objects.requireNonNull(draft.map.tile(shape.tile()));
       Box kept = dataset.retained(tile.box());
       if (kept.isEmpty()) {

@@ -8,8 +8,6 @@ import io.gridfold.ledger.Tile;
 import io.gridfold.tile.Holdings;
 import io.gridfold.tile.Loads;
 import io.gridfold.tile.TileMessage;
-import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from each node during its term. Owned by the main loop. */
@@ -32,9 +31,6 @@ final class LastHeartbeats {
     Set<Integer> lacking = Set.of();
     Set<Integer> behind = Set.of();
     Set<Integer> verified = Set.of();
-
-    /** The tiles that the node's present start has reported as checked. */
-    final BitSet checked = new BitSet();
 
     final Activities activities = new Activities();
     final CrashLoop crashLoop;
@@ -69,7 +65,7 @@ final class LastHeartbeats {
             .filter(node ->
                 last(node) instanceof Heartbeat beat && beat.ready() && beat.holdings().slow())
             .toList(),
-        nodes.keySet().stream().filter(node -> !activity(node).isEmpty()).toList());
+        nodes.keySet().stream().filter(node -> activities(node).count() > 0).toList());
   }
 
   /** Takes a heartbeat, and says whether it is news. */
@@ -85,7 +81,7 @@ final class LastHeartbeats {
       return false;
     }
     if (known.beat != null && known.beat.incarnation() != beat.incarnation()) {
-      known.checked.clear();
+      known.activities.onRestart();
     }
     known.beat = beat;
     known.crashLoop.onHeartbeat(watchedNanos, beat.ready());
@@ -99,7 +95,7 @@ final class LastHeartbeats {
           loads,
           Math.max(context.nowNanos() - known.loadsAtNanos, context.tuning().retileNanos() / 20));
       known.loadsAtNanos = context.nowNanos();
-      loads.changed().forEach(load -> known.checked.set(load.tile(), load.checked()));
+
       if (!known.activities.isComplete()) {
         toReportAll.add(beat.node());
       }
@@ -174,16 +170,31 @@ final class LastHeartbeats {
   /** Whether damage from before the node's start would have been found in its copy by now. */
   boolean hasChecked(NodeId node, int tile) {
     return last(node) instanceof Heartbeat beat
-        && (beat.holdings().unchecked() == 0 || known(node).checked.get(tile));
+        && (beat.holdings().unchecked() == 0
+            || (activities(node).of(tile) instanceof Activity one && one.load.checked()));
+  }
+
+  /** Whether {@link #held} and {@link #hasChecked} are true of each of the node's settled tiles. */
+  boolean heldAllSettled(NodeId node) {
+    return lately(node, context.map().tiles().lastSettledBirth()) instanceof Holdings all
+        && all.durableThrough() >= context.view().trim()
+        && all.held().isEmpty()
+        && all.lacking().isEmpty()
+        && all.unchecked() == 0;
+  }
+
+  private @Nullable Holdings lately(NodeId node, long sinceCut) {
+    return last(node) instanceof Heartbeat beat
+            && context.map().isUp(node)
+            && silentNanos(node) < context.tuning().downNanos() / 2
+            && beat.cut() >= sinceCut
+        ? beat.holdings()
+        : null;
   }
 
   private boolean saidItHolds(NodeId node, Tile tile, long sinceCut) {
-    Heartbeat beat = last(node);
-    return beat != null
-        && context.map().isUp(node)
-        && silentNanos(node) < context.tuning().downNanos() / 2
-        && beat.cut() >= sinceCut
-        && beat.holdings().durableThrough(tile.id()) >= context.map().header().trimOf(tile.id())
+    return lately(node, sinceCut) instanceof Holdings all
+        && all.durableThrough(tile.id()) >= context.map().header().trimOf(tile.id())
         && !known(node).lacking.contains(tile.id());
   }
 
@@ -229,8 +240,16 @@ final class LastHeartbeats {
     return known(node).activities.isComplete();
   }
 
-  Collection<Activity> activity(NodeId node) {
-    return known(node).activities.all();
+  Activities activities(NodeId node) {
+    return known(node).activities;
+  }
+
+  /** Visits the tiles that have a rate on some node or are missing there, some more than once. */
+  void forEachActiveTile(IntConsumer action) {
+    for (Known known : nodes.values()) {
+      known.lacking.forEach(action::accept);
+      known.activities.moving().forEach(one -> action.accept(one.load.tile()));
+    }
   }
 
   /** The tile's size and write rate, and the query time of all its replicas together. */

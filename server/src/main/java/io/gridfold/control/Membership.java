@@ -60,7 +60,10 @@ final class Membership implements Policy {
     var nodes = new HashSet<>(raftVoters);
     map.header().voters().groups().forEach(nodes::addAll);
     map.streams().forEach(stream -> nodes.addAll(stream.replicas()));
-    map.tiles().forEach(tile -> nodes.addAll(tile.holders()));
+    map.nodes().stream()
+        .map(NodeInfo::id)
+        .filter(node -> map.tiles().countOn(node) > 0)
+        .forEach(nodes::add);
     return nodes;
   }
 

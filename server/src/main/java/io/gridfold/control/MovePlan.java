@@ -45,6 +45,7 @@ final class MovePlan {
     draft
         .map
         .tiles()
+        .unsettled()
         .forEach(tile -> tile.incoming().forEach(node -> incoming.merge(node, 1, Integer::sum)));
   }
 

@@ -35,7 +35,10 @@ record OldLayer(Box span, List<Shape> shapes, Map<Shape, List<Point>> points) {
     long until = Collections.max(byEnd.entrySet(), Map.Entry.comparingByValue()).getKey();
     byTile.keySet().removeIf(shape -> shape.box().untilMillis() != until);
     var shapes =
-        tiling.shapes().stream().filter(shape -> shape.box().untilMillis() == until).toList();
+        tiling
+            .during(until - 1, until)
+            .filter(shape -> shape.box().untilMillis() == until)
+            .toList();
     long from = shapes.stream().mapToLong(shape -> shape.box().fromMillis()).min().orElseThrow();
     var old = new OldLayer(Box.ALL.during(from, until), shapes, byTile);
     if (tiling.overlapping(old.span).stream()
@@ -53,13 +56,9 @@ record OldLayer(Box span, List<Shape> shapes, Map<Shape, List<Point>> points) {
     var rows = new RowsBuilder(points.size(), 0);
     points.forEach(point -> rows.add("", point.timeMillis(), point.latE7(), point.lonE7(), 0));
     var byTile = new LinkedHashMap<Shape, List<Point>>();
-    int[][] byShape = tiling.divide(rows.build());
-    for (int shape = 0; shape < byShape.length; shape++) {
-      if (byShape[shape].length > 0) {
-        byTile.put(
-            tiling.shapes().get(shape),
-            Arrays.stream(byShape[shape]).sorted().mapToObj(points::get).toList());
-      }
+    for (Tiling.Portion portion : tiling.divide(rows.build())) {
+      byTile.put(
+          portion.shape(), Arrays.stream(portion.rows()).sorted().mapToObj(points::get).toList());
     }
     return byTile;
   }

@@ -107,9 +107,17 @@ final class Placement {
   /** Also counts the tiles, without which only {@link Measure#STREAMS} means anything. */
   static Placement withTiles(Context context, LastHeartbeats heartbeats) {
     var placement = new Placement(context, heartbeats);
-    for (Tile tile : context.map().tiles()) {
-      tile.holders()
-          .forEach(node -> placement.addTile(node, placement.heat(tile), placement.rows(tile)));
+    for (NodeInfo node : context.map().nodes()) {
+      placement.addTile(node.id(), 0, heartbeats.activities(node.id()).rows());
+    }
+    for (Tile tile : Agenda.active(context, heartbeats).values()) {
+      for (NodeId node : tile.holders()) {
+        long reported =
+            heartbeats.activities(node).of(tile.id()) instanceof LastHeartbeats.Activity own
+                ? own.load().rows()
+                : 0;
+        placement.addTile(node, placement.heat(tile), placement.rows(tile) - reported);
+      }
       tile.incoming().forEach(node -> placement.loadOf(node).comingBytes += placement.bytes(tile));
     }
     return placement;

@@ -55,7 +55,10 @@ final class Reboots {
       return true;
     }
     double bytes =
-        context.map().tiles().stream()
+        context
+            .map()
+            .tiles()
+            .on(List.of(node))
             .filter(tile -> tile.replicas().contains(node))
             .mapToDouble(tile -> plan.placement.activity(tile).load().sealedBytes())
             .sum();

@@ -10,11 +10,13 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedCollection;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -38,6 +40,7 @@ final class Replicas implements Policy {
 
   private final Context context;
   private final LastHeartbeats heartbeats;
+  private final Agenda agenda;
   private final Absences absences;
   private final LongConsumer movesCounter;
   private final LongConsumer readersCounter;
@@ -51,6 +54,7 @@ final class Replicas implements Policy {
     this.absences = absences;
     this.context = context;
     this.heartbeats = heartbeats;
+    agenda = new Agenda(context, heartbeats);
     movesCounter =
         context.counter(
             "gridfold_tile_moves_total",
@@ -71,29 +75,32 @@ final class Replicas implements Policy {
     // The buffer is not trimmed past a node that is copying a live tile. So moves that can wait
     // pause while it fills, or one after another they would hold it until writes stop.
     boolean roomy = context.bufferFill() < MOVE_BELOW_FILL;
+    SequencedCollection<Tile> tiles = agenda.next();
     // Newest first: those are the ones that are written and read.
-    for (Tile tile : List.copyOf(draft.map.tiles()).reversed()) {
+    for (Tile tile : tiles.reversed()) {
       if (!tile.isPlanned()) {
         tend(plan, reboots, tile, roomy);
       }
     }
     if (roomy) {
-      balance(plan);
+      balance(plan, tiles);
     }
   }
 
-  private void balance(MovePlan plan) {
+  private void balance(MovePlan plan, Collection<Tile> tiles) {
     Map<Excess, Long> before = excessSinceNanos;
     excessSinceNanos = new HashMap<>();
     long now = context.nowNanos();
     for (Measure measure : List.of(Measure.HEAT, Measure.ROWS)) {
       new Balancer(heartbeats, plan, measure)
-          .plan(node -> {
-            var excess = new Excess(node, measure);
-            long since = before.getOrDefault(excess, now);
-            excessSinceNanos.put(excess, since);
-            return now - since > LASTING_RETILES * context.tuning().retileNanos();
-          });
+          .plan(
+              tiles,
+              node -> {
+                var excess = new Excess(node, measure);
+                long since = before.getOrDefault(excess, now);
+                excessSinceNanos.put(excess, since);
+                return now - since > LASTING_RETILES * context.tuning().retileNanos();
+              });
     }
   }
 

@@ -60,7 +60,9 @@ final class Retiler implements Policy {
           && !nextLookNanos.containsKey(dataset)) {
         boolean busy = look(draft, dataset);
         // While the load is still ramping up, each layer shows how much more there is to take.
-        boolean ramping = draft.addedTiles() > 2 * draft.map.tiling(dataset).shapes().size();
+        boolean ramping =
+            draft.addedTiles()
+                > 2 * draft.map.tiling(dataset).shapes().limit(draft.addedTiles()).count();
         nextLookNanos.put(
             dataset,
             context.nowNanos() + context.tuning().retileNanos() / (busy && !ramping ? 1 : 10));
@@ -74,8 +76,7 @@ final class Retiler implements Policy {
   /** Says whether it drew a layer, whether or not that was worth planning. */
   private boolean look(Draft draft, int dataset) {
     Tiling tiling = draft.map.tiling(dataset);
-    if (tiling.shapes().stream()
-        .anyMatch(shape -> Objects.requireNonNull(draft.map.tile(shape.tile())).isPlanned())) {
+    if (draft.map.plannedTiles().stream().anyMatch(tile -> tile.shape().dataset() == dataset)) {
       return false;
     }
     if (closeOutrunTiles(draft, dataset)) {

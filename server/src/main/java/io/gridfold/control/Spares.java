@@ -53,7 +53,7 @@ final class Spares {
   private static int neededForMemory(List<NodeInfo> nodes, LastHeartbeats heartbeats) {
     double rowsPerSecond =
         nodes.stream()
-            .flatMap(node -> heartbeats.activity(node.id()).stream())
+            .flatMap(node -> heartbeats.activities(node.id()).moving().stream())
             .mapToDouble(LastHeartbeats.Activity::rowsPerSecond)
             .sum();
     int needed = 0;

@@ -16,9 +16,9 @@ import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.TileHold;
 import io.gridfold.ledger.Voters;
 import io.gridfold.reading.Box;
-import io.gridfold.tile.Holdings;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -44,7 +44,7 @@ final class StatusBuilder {
   }
 
   ClusterStatus asLeader(NodeId asker) {
-    return build(asker, true, Stream.concat(warnings(serving()).stream(), nodesWarnings()));
+    return build(asker, true, Stream.concat(warnings().stream(), nodesWarnings()));
   }
 
   ClusterStatus withoutLeader(List<String> ownWarnings) {
@@ -55,8 +55,8 @@ final class StatusBuilder {
     return build(context.self(), false, Stream.concat(Stream.of(caution), ownWarnings.stream()));
   }
 
-  private List<Tile> serving() {
-    return map.tiles().stream().filter(tile -> !tile.isPlanned()).toList();
+  private int servingCount() {
+    return map.tiles().size() - map.plannedTiles().size();
   }
 
   private Stream<String> nodesWarnings() {
@@ -75,11 +75,14 @@ final class StatusBuilder {
             .sorted(Comparator.comparing(NodeInfo::id))
             .map(node -> node(node, onDuty.contains(node.id()), fresh))
             .toList();
-    List<Tile> serving = serving();
     var tiles =
-        serving.subList(Math.max(0, serving.size() - MAX_TILES), serving.size()).stream()
+        map.tiles()
+            .newestFirst()
+            .filter(tile -> !tile.isPlanned())
+            .limit(MAX_TILES)
             .map(this::tile)
-            .toList();
+            .toList()
+            .reversed();
     long lagMs =
         nodes.stream()
             .filter(node -> node.health().equals("up"))
@@ -93,7 +96,7 @@ final class StatusBuilder {
         lagMs,
         context.cuts().bufferBytes(),
         nodes,
-        serving.size(),
+        servingCount(),
         tiles,
         warnings.toList());
   }
@@ -112,7 +115,7 @@ final class StatusBuilder {
         fresh && node.id().equals(context.view().leader())
             ? "leader"
             : isMember(node.id(), fresh) ? "member" : "none";
-    var loads = heartbeats.activity(node.id()).stream().map(LastHeartbeats.Activity::load).toList();
+    Activities loads = heartbeats.activities(node.id());
     return new NodeStatus(
         node.id().name(),
         node.url(),
@@ -122,10 +125,10 @@ final class StatusBuilder {
         ledger,
         node.incarnation(),
         beat == null ? 0 : beat.holdings().mergeLagNanos() / Tuning.MILLIS,
-        loads.size(),
-        loads.stream().mapToLong(Holdings.Load::rows).sum(),
-        loads.stream().mapToLong(Holdings.Load::sealedRows).sum(),
-        loads.stream().mapToLong(Holdings.Load::sealedBytes).sum(),
+        loads.count(),
+        loads.rows(),
+        loads.sealedRows(),
+        loads.sealedBytes(),
         beat == null || beat.freeBytes() == Long.MAX_VALUE ? 0 : beat.freeBytes(),
         beat == null ? 0 : beat.holdings().unchecked());
   }
@@ -174,7 +177,7 @@ final class StatusBuilder {
     return nodes.stream().map(NodeId::name).toList();
   }
 
-  private List<String> warnings(List<Tile> tiles) {
+  private List<String> warnings() {
     var warnings = new ArrayList<>(gaps());
     int copies = Placement.copies(map);
     if (!map.header().pressure().isEmpty()) {
@@ -208,25 +211,36 @@ final class StatusBuilder {
     } else {
       warnings.addAll(missingVoters());
     }
-    long thin = tiles.stream().filter(tile -> healthy(tile).size() < copies).count();
+    var doubtful = new HashSet<NodeId>();
+    for (TileHold hold : map.gaps().holds()) {
+      if (map.tile(hold.tile()) instanceof Tile tile) {
+        doubtful.addAll(tile.replicas());
+      }
+    }
+    long thin =
+        map.tiles()
+            .unsettledOrInFewer(
+                copies,
+                node ->
+                    !doubtful.contains(node) && heartbeats.heldAllSettled(node)
+                        ? node.name()
+                        : null)
+            .filter(tile -> !tile.isPlanned() && healthy(tile).size() < copies)
+            .count();
     if (thin > 0) {
       warnings.add(
-          thin + " of " + tiles.size() + " tiles have fewer than " + copies + " healthy replicas.");
+          thin
+              + " of "
+              + servingCount()
+              + " tiles have fewer than "
+              + copies
+              + " healthy replicas.");
       warnings.addAll(checking());
     }
-    List<List<NodeId>> sets =
-        Stream.of(
-                Stream.of(map.header().voters().current()),
-                map.openStreams().map(StreamInfo::replicas),
-                tiles.stream().map(Tile::replicas))
-            .flatMap(Function.identity())
-            .distinct()
-            .toList();
-    if (share(sets, NodeInfo::machine)) {
+    if (share(NodeInfo::machine)) {
       warnings.add("Some replicas share a machine, so losing that machine is more than one fault.");
     }
-    if (map.nodes().stream().map(NodeInfo::zone).distinct().count() > 1
-        && share(sets, NodeInfo::zone)) {
+    if (map.nodes().stream().map(NodeInfo::zone).distinct().count() > 1 && share(NodeInfo::zone)) {
       warnings.add(
           "Some replicas share a zone, so losing that zone is more than one fault. They spread out"
               + " once three zones have nodes that are up.");
@@ -308,9 +322,19 @@ final class StatusBuilder {
   }
 
   /** Whether some set is in fewer places than it should have copies. */
-  private boolean share(List<List<NodeId>> sets, Function<NodeInfo, String> place) {
+  private boolean share(Function<NodeInfo, String> place) {
     int copies = Placement.copies(map);
-    return sets.stream()
+    Stream<List<NodeId>> ofTiles =
+        map.tiles()
+            .unsettledOrInFewer(
+                copies, node -> map.node(node) instanceof NodeInfo info ? place.apply(info) : null)
+            .filter(tile -> !tile.isPlanned())
+            .map(Tile::replicas);
+    return Stream.concat(
+            Stream.concat(
+                Stream.of(map.header().voters().current()),
+                map.openStreams().map(StreamInfo::replicas)),
+            ofTiles)
         .anyMatch(set ->
             set.stream().map(map::node).filter(Objects::nonNull).map(place).distinct().count()
                 < Math.min(copies, set.size()));

@@ -8,6 +8,7 @@ import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.TileHold;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -26,12 +27,14 @@ final class Trimmer implements Policy {
 
   private final Context context;
   private final LastHeartbeats heartbeats;
+  private final Agenda agenda;
   private final LongConsumer trimsCounter;
   private long trimmedAtNanos;
 
   Trimmer(Context context, LastHeartbeats heartbeats) {
     this.context = context;
     this.heartbeats = heartbeats;
+    agenda = new Agenda(context, heartbeats);
     trimmedAtNanos = context.nowNanos();
     trimsCounter =
         context.counter(
@@ -43,9 +46,10 @@ final class Trimmer implements Policy {
   public void plan(Draft draft) {
     double fill = context.bufferFill();
     boolean roomy = fill < 0.5 && !takesHalfOfSomeRoom();
-    draft.gaps = gaps(draft, fill, roomy);
+    Collection<Tile> tiles = agenda.next();
+    draft.gaps = gaps(draft, tiles, fill, roomy);
     var touched =
-        draft.map.tiles().stream()
+        tiles.stream()
             .filter(tile -> context.cuts().lastTouch(tile.id()) > draft.trim)
             .filter(tile ->
                 !(draft.gaps.hold(tile.id()) instanceof TileHold hold && hold.refusesWrites()))
@@ -76,11 +80,11 @@ final class Trimmer implements Policy {
     }
   }
 
-  private Gaps gaps(Draft draft, double fill, boolean patient) {
+  private Gaps gaps(Draft draft, Collection<Tile> tiles, double fill, boolean patient) {
     Gaps before = draft.gaps;
     var finder = new GapFinder(context, heartbeats);
     var holds = new ArrayList<TileHold>();
-    for (Tile tile : draft.map.tiles()) {
+    for (Tile tile : tiles) {
       if (!tile.isPlanned() && hold(tile, finder, fill, patient) instanceof TileHold hold) {
         holds.add(hold);
       }

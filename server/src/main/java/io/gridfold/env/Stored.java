@@ -14,7 +14,10 @@ public final class Stored {
   /** The same encoding, as was version 2. Releases before 0.5.0, which have no chain, refuse it. */
   public static final int CHAINED_VERSION = 3;
 
-  private static final VersionedCbor CBOR = new VersionedCbor(CHAINED_VERSION);
+  /** The same encoding, for the ledger's snapshots, whose tiles are packed. */
+  public static final int PACKED_VERSION = 4;
+
+  private static final VersionedCbor CBOR = new VersionedCbor(PACKED_VERSION);
 
   private Stored() {}
 

@@ -45,14 +45,12 @@ record Batch(
    * a group to itself, which every replica can then take as it is.
    */
   private static List<int[]> group(Rows rows, Tiling tiling, BitSet touched) {
-    int[][] byShape = tiling.divide(rows);
+
     var groups = new ArrayList<int[]>();
     boolean[] taken = new boolean[rows.size()];
-    for (int shape = 0; shape < byShape.length; shape++) {
-      int[] group = byShape[shape];
-      if (group.length > 0) {
-        touched.set(tiling.shapes().get(shape).tile());
-      }
+    for (Tiling.Portion portion : tiling.divide(rows)) {
+      int[] group = portion.rows();
+      touched.set(portion.shape().tile());
       if (group.length >= MIN_PART_ROWS && take(group, taken)) {
         groups.add(group);
       }

@@ -21,9 +21,7 @@ public final class ClusterMap {
   private final Map<Integer, StreamInfo> streams = new TreeMap<>();
   private final Map<Integer, Dataset> datasets = new TreeMap<>();
   private final Map<String, Dataset> datasetsByName = new HashMap<>();
-  private final Map<Integer, Tile> tiles = new LinkedHashMap<>();
-  private final Map<Integer, Tile> planned = new TreeMap<>();
-  private final Map<Integer, Tiling> tilings = new HashMap<>();
+  private final TileTable tiles;
   private Change.Header header = Change.Header.NONE;
   private @Nullable Groups groups;
   private long changedAt;
@@ -31,7 +29,9 @@ public final class ClusterMap {
   private long tilesChangedAt;
   private boolean onThreeMachines;
 
-  ClusterMap() {}
+  ClusterMap(TileTable.Image settled) {
+    tiles = new TileTable(settled);
+  }
 
   public Change.Header header() {
     return header;
@@ -206,13 +206,12 @@ public final class ClusterMap {
     return Objects.requireNonNull(datasets.get(tile.shape().dataset()));
   }
 
-  /** Oldest first. */
-  public Collection<Tile> tiles() {
-    return Collections.unmodifiableCollection(tiles.values());
+  public TileTable tiles() {
+    return tiles;
   }
 
   public Collection<Tile> plannedTiles() {
-    return Collections.unmodifiableCollection(planned.values());
+    return tiles.planned();
   }
 
   public @Nullable Tile tile(int id) {
@@ -221,14 +220,7 @@ public final class ClusterMap {
 
   /** The shapes of a dataset's tiles, planned ones included. */
   public Tiling tiling(int dataset) {
-    return tilings.computeIfAbsent(
-        dataset,
-        _ ->
-            new Tiling(
-                tiles.values().stream()
-                    .map(Tile::shape)
-                    .filter(shape -> shape.dataset() == dataset)
-                    .toList()));
+    return tiles.tiling(dataset);
   }
 
   void apply(Change change) {
@@ -258,24 +250,15 @@ public final class ClusterMap {
     if (!change.tiles().isEmpty() || !change.removedTiles().isEmpty()) {
       tilesChangedAt = changedAt;
     }
-    for (Tile tile : change.tiles()) {
-      Tile before = tiles.put(tile.id(), tile);
-      planned.compute(tile.id(), (_, _) -> tile.isPlanned() ? tile : null);
-      if (before == null || !before.shape().equals(tile.shape())) {
-        tilings.remove(tile.shape().dataset());
-      }
-    }
-    for (int id : change.removedTiles()) {
-      planned.remove(id);
-      tilings.remove(Objects.requireNonNull(tiles.remove(id)).shape().dataset());
-    }
+    tiles.put(change.tiles());
+    tiles.delete(change.removedTiles());
   }
 
   void removeStreams(Predicate<StreamInfo> spent) {
     streams.values().removeIf(spent);
   }
 
-  /** The change that makes this map out of an empty one. */
+  /** The change that makes this map out of one with only its settled tiles. */
   Change image() {
     return new Change(
         changedAt,
@@ -285,7 +268,7 @@ public final class ClusterMap {
         List.copyOf(streams()),
         List.copyOf(datasets()),
         List.of(),
-        List.copyOf(tiles()),
+        List.copyOf(tiles.unsettled()),
         List.of());
   }
 }

@@ -8,10 +8,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -39,21 +41,35 @@ public final class CutLog {
       @JsonProperty("last") long last,
       @JsonProperty("trimmed") long trimmed) {}
 
+  /**
+   * The log in a snapshot.
+   *
+   * @param tiles those that are lately touched. Before 0.5.0 it had all, and there were no pages
+   */
   record Image(
       @JsonProperty("cuts") List<Cut> cuts,
       @JsonProperty("streams") List<Progress> streams,
-      @JsonProperty("tiles") List<Touch> tiles) {}
+      @JsonProperty("tiles") List<Touch> tiles,
+      @JsonProperty("trimmed") List<TileCuts.Page> trimmed) {
+    static final Image EMPTY = new Image(List.of(), List.of(), List.of(), List.of());
+
+    Image {
+      trimmed = Objects.requireNonNullElse(trimmed, List.of());
+    }
+  }
 
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<Integer, Progress> progress = new TreeMap<>();
   private final Map<Integer, SortedSet<Long>> kept = new HashMap<>();
-  private final Long2LongHashMap lastTouch = new Long2LongHashMap(-1);
-  private final Long2LongHashMap trimmedTouch = new Long2LongHashMap(-1);
+
+  /** Lacks the tiles whose last touch is their trimmed one. */
+  private final Long2LongHashMap lastTouch = new Long2LongHashMap(TileCuts.NONE);
+
+  private final TileCuts trimmedTouch;
   private final Long2LongHashMap streamBytes = new Long2LongHashMap(0);
 
-  CutLog() {}
-
   CutLog(Image image) {
+    trimmedTouch = new TileCuts(image.trimmed);
     cuts.addAll(image.cuts);
     cuts.forEach(cut -> cut.chunks.forEach(chunk -> count(chunk, 1)));
     image.streams.forEach(stream -> progress.put(stream.stream, stream));
@@ -63,7 +79,7 @@ public final class CutLog {
         .forEach(this::keep);
     for (Touch touch : image.tiles) {
       lastTouch.put(touch.tile, touch.last);
-      trimmedTouch.put(touch.tile, touch.trimmed);
+      trimmedTouch.set(touch.tile, touch.trimmed);
     }
   }
 
@@ -87,7 +103,15 @@ public final class CutLog {
 
   /** The last cut that touched the tile, or 0. */
   public long lastTouch(int tile) {
-    return Math.max(0, lastTouch.get(tile));
+    long cut = lastTouch.get(tile);
+    return cut != TileCuts.NONE ? cut : trimmedTouch(tile);
+  }
+
+  /**
+   * The tiles that cuts have touched since their trim point, and perhaps some more, in no order.
+   */
+  public IntStream latelyTouched() {
+    return lastTouch.keySet().stream().mapToInt(Long::intValue);
   }
 
   /** The last trimmed cut that touched the tile, or 0. A replica that lacks it must copy a peer. */
@@ -127,18 +151,29 @@ public final class CutLog {
     }
     if (!accepted.isEmpty()) {
       cuts.add(new Cut(number, entry.atMillis(), List.copyOf(accepted)));
-      forEachTile(cuts.getLast(), tile -> lastTouch.replace(tile, number));
+      forEachTile(
+          cuts.getLast(),
+          tile -> {
+            if (exists(tile)) {
+              lastTouch.put(tile, number);
+            }
+          });
     }
+  }
+
+  private boolean exists(int tile) {
+    return lastTouch.containsKey(tile) || trimmedTouch.get(tile) != TileCuts.NONE;
   }
 
   void apply(Change change, Change.Header before) {
     for (Tile tile : change.tiles()) {
-      lastTouch.putIfAbsent(tile.id(), 0);
-      trimmedTouch.putIfAbsent(tile.id(), 0);
+      if (!exists(tile.id())) {
+        trimmedTouch.set(tile.id(), 0);
+      }
     }
-    for (long tile : change.removedTiles()) {
+    for (int tile : change.removedTiles()) {
       lastTouch.remove(tile);
-      trimmedTouch.remove(tile);
+      trimmedTouch.set(tile, TileCuts.NONE);
     }
     Change.Header header = change.header();
     int from =
@@ -146,20 +181,38 @@ public final class CutLog {
             ? cuts.size() - after(before.trim()).size()
             : 0;
     List<Cut> passed = cuts.subList(from, cuts.size() - after(header.trim()).size());
+    noteTrimmed(passed, header);
     passed.replaceAll(cut -> trim(cut, header));
     passed.removeIf(cut -> cut.chunks.isEmpty());
   }
 
+  private void noteTrimmed(List<Cut> passed, Change.Header header) {
+    var newest = new Long2LongHashMap(TileCuts.NONE);
+    for (Cut cut : passed) {
+      forEachTile(
+          cut,
+          tile -> {
+            if (cut.number <= header.trimOf(tile)) {
+              newest.put(
+                  tile, Math.max(newest.get(tile), header.gaps().countsAt(tile, cut.number)));
+            }
+          });
+    }
+    newest.forEachLong((tile, cut) -> {
+      if (exists((int) tile)) {
+        lastTouch.put(tile, lastTouch((int) tile));
+        trimmedTouch.set((int) tile, Math.max(trimmedTouch((int) tile), cut));
+      }
+    });
+    for (int tile : latelyTouched().toArray()) {
+      if (lastTouch(tile) <= header.trimOf(tile) && lastTouch(tile) == trimmedTouch(tile)) {
+        lastTouch.remove(tile);
+      }
+    }
+  }
+
   /** Lets go of a cut's chunks, and returns it with those that are kept. */
   private Cut trim(Cut cut, Change.Header header) {
-    forEachTile(
-        cut,
-        tile -> {
-          if (cut.number <= header.trimOf(tile)) {
-            trimmedTouch.replace(
-                tile, Math.max(trimmedTouch(tile), header.gaps().countsAt(tile, cut.number)));
-          }
-        });
     var left = new ArrayList<ChunkRef>(0);
     for (ChunkRef chunk : cut.chunks) {
       ChunkKey key = chunk.key();
@@ -206,12 +259,12 @@ public final class CutLog {
 
   Image image() {
     var tiles =
-        lastTouch.keySet().stream()
-            .map(Long::intValue)
+        latelyTouched()
             .sorted()
-            .map(tile -> new Touch(tile, lastTouch(tile), trimmedTouch(tile)))
+            .mapToObj(tile -> new Touch(tile, lastTouch(tile), trimmedTouch(tile)))
             .toList();
-    return new Image(List.copyOf(cuts), List.copyOf(progress.values()), tiles);
+    return new Image(
+        List.copyOf(cuts), List.copyOf(progress.values()), tiles, trimmedTouch.image());
   }
 
   private void count(ChunkRef chunk, int sign) {

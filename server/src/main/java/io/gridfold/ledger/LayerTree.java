@@ -5,8 +5,9 @@ import io.gridfold.reading.Rows;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
+import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /** The k-d tree whose leaves are one layer's tiles, found again from their boxes. Immutable. */
 final class LayerTree {
@@ -18,19 +19,21 @@ final class LayerTree {
   /** A child is a node's offset in here, or the complement of a shape's place. */
   private final int[] nodes;
 
+  private final List<Shape> shapes;
   private final int root;
   private int used;
 
-  LayerTree(List<Shape> shapes, int[] members) {
-    nodes = new int[(members.length - 1) * FIELDS];
-    root = build(shapes, Arrays.stream(members).boxed().toList());
+  LayerTree(List<Shape> shapes) {
+    this.shapes = shapes;
+    nodes = new int[(shapes.size() - 1) * FIELDS];
+    root = build(IntStream.range(0, shapes.size()).boxed().toList());
   }
 
   /**
-   * Hands on, for each shape's place, those of the chosen rows that no other shape can hold. It
-   * takes a level at a time, so no row waits for another's loads or branches.
+   * Hands on, for each shape, those of the chosen rows that no other shape can hold. It takes a
+   * level at a time, so no row waits for another's loads or branches.
    */
-  void divide(Rows rows, int[] chosen, ObjIntConsumer<int[]> sink) {
+  void divide(Rows rows, int[] chosen, BiConsumer<int[], Shape> sink) {
     divide(root, rows, chosen.clone(), new int[chosen.length], 0, chosen.length, sink);
   }
 
@@ -41,12 +44,12 @@ final class LayerTree {
       int[] highs,
       int from,
       int until,
-      ObjIntConsumer<int[]> sink) {
+      BiConsumer<int[], Shape> sink) {
     if (from == until) {
       return;
     }
     if (at < 0) {
-      sink.accept(Arrays.copyOfRange(order, from, until), ~at);
+      sink.accept(Arrays.copyOfRange(order, from, until), shapes.get(~at));
       return;
     }
 
@@ -65,7 +68,7 @@ final class LayerTree {
   }
 
   /** Splits along the line that crosses no box and leaves the sides most even. */
-  private int build(List<Shape> shapes, List<Integer> members) {
+  private int build(List<Integer> members) {
     int count = members.size();
     if (count == 1) {
       return ~members.getFirst();
@@ -99,8 +102,8 @@ final class LayerTree {
               + shapes.get(members.getFirst()).layer()
               + " are not the leaves of a k-d tree");
     }
-    nodes[at + LOW] = build(shapes, best.subList(0, bestLow));
-    nodes[at + LOW + 1] = build(shapes, best.subList(bestLow, count));
+    nodes[at + LOW] = build(best.subList(0, bestLow));
+    nodes[at + LOW + 1] = build(best.subList(bestLow, count));
     return at;
   }
 }

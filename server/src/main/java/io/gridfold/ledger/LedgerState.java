@@ -5,27 +5,29 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Stored;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the entries so far add up to. Every copy is the same at the same cut. One loop owns each.
  */
 final class LedgerState {
-  /** A snapshot. Those of releases before 0.5.0 have no chain. */
+  /** A snapshot. Those of releases before 0.5.0 have no chain, and all their tiles in the map. */
   record Image(
       @JsonProperty("cut") long cut,
       @JsonProperty("leader") @Nullable NodeId leader,
       @JsonProperty("map") Change map,
+      @JsonProperty("settled") TileTable.@Nullable Image settled,
       @JsonProperty("cuts") CutLog.Image cuts,
       @JsonProperty("chain") @Nullable Chain chain,
       @JsonProperty("upgrade") @JsonInclude(JsonInclude.Include.NON_NULL)
           @Nullable ChainBase upgrade) {
     byte[] encode() {
-      return Stored.encode(this, Stored.CHAINED_VERSION);
+      return Stored.encode(this, Stored.PACKED_VERSION);
     }
   }
 
-  final ClusterMap map = new ClusterMap();
+  final ClusterMap map;
   final CutLog cuts;
   long cut;
   Chain chain = Chain.NONE;
@@ -33,7 +35,8 @@ final class LedgerState {
   @Nullable ChainBase upgrade;
 
   LedgerState() {
-    cuts = new CutLog();
+    map = new ClusterMap(TileTable.Image.EMPTY);
+    cuts = new CutLog(CutLog.Image.EMPTY);
   }
 
   LedgerState(Image image) {
@@ -41,6 +44,7 @@ final class LedgerState {
     chain = image.chain != null ? image.chain : new Chain(cut, 0, List.of());
     leader = image.leader;
     upgrade = image.upgrade;
+    map = new ClusterMap(Objects.requireNonNullElse(image.settled, TileTable.Image.EMPTY));
     map.apply(image.map);
     cuts = new CutLog(image.cuts);
   }
@@ -72,6 +76,6 @@ final class LedgerState {
   }
 
   Image image() {
-    return new Image(cut, leader, map.image(), cuts.image(), chain, upgrade);
+    return new Image(cut, leader, map.image(), map.tiles().image(), cuts.image(), chain, upgrade);
   }
 }

@@ -4,9 +4,14 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -17,64 +22,120 @@ import org.jspecify.annotations.Nullable;
 public final class Tiling {
   private static final int[] NO_ROWS = {};
 
-  private final List<Shape> shapes;
-  private final List<Layer> layers = new ArrayList<>();
+  /** The numbers of the rows that one tile holds. */
+  public record Portion(Shape shape, int[] rows) {}
+
+  private final Layer[] layers;
+
+  /** For each layer, the latest end among it and the older ones. */
+  private final long[] reachMillis;
+
   private final long[] timeEdges;
 
   /** Takes any of a dataset's tiles. Layers may overlap in time, and need not be whole. */
   public Tiling(List<Shape> shapes) {
-    this.shapes = shapes;
-    var byLayer = new TreeMap<Integer, List<Integer>>();
-    for (int i = 0; i < shapes.size(); i++) {
-      byLayer.computeIfAbsent(shapes.get(i).layer(), _ -> new ArrayList<>()).add(i);
+    this(layersOf(pack(shapes)));
+  }
+
+  private Tiling(Layer[] layers) {
+    this.layers = layers;
+    reachMillis = new long[layers.length];
+    for (int i = 0; i < layers.length; i++) {
+      reachMillis[i] = Math.max(layers[i].untilMillis, i == 0 ? 0 : reachMillis[i - 1]);
     }
-    byLayer.values().forEach(members -> layers.add(new Layer(shapes, members)));
     timeEdges =
-        layers.stream()
+        Stream.of(layers)
             .flatMapToLong(layer -> LongStream.of(layer.fromMillis, layer.untilMillis))
             .sorted()
             .distinct()
             .toArray();
   }
 
-  public List<Shape> shapes() {
-    return shapes;
+  static Tiling of(Collection<TileBlock> blocks) {
+    return new Tiling(layersOf(blocks));
+  }
+
+  private static Layer[] layersOf(Collection<TileBlock> blocks) {
+    var byLayer = new TreeMap<Integer, List<TileBlock>>();
+    blocks.forEach(
+        block -> byLayer.computeIfAbsent(block.layer(), _ -> new ArrayList<>()).add(block));
+    return byLayer.values().stream().map(Layer::new).toArray(Layer[]::new);
+  }
+
+  private static List<TileBlock> pack(List<Shape> shapes) {
+    var blocks = new ArrayList<TileBlock.Builder>();
+    for (Shape shape : shapes.stream().sorted(Comparator.comparingInt(Shape::tile)).toList()) {
+      if (blocks.isEmpty() || !blocks.getLast().takes(shape)) {
+        blocks.add(new TileBlock.Builder(shape));
+      }
+      blocks.getLast().put(shape, Tile.Stage.FIRST, 0, 0);
+    }
+    return blocks.stream().map(block -> Objects.requireNonNull(block.build())).toList();
+  }
+
+  /** The shapes of all time, oldest layer first. */
+  public Stream<Shape> shapes() {
+    return during(Long.MIN_VALUE, Box.FOREVER);
+  }
+
+  /** The shapes that overlap a time range, made a layer at a time. */
+  public Stream<Shape> during(long fromMillis, long untilMillis) {
+    return Stream.of(layers)
+        .filter(layer -> layer.overlaps(fromMillis, untilMillis))
+        .<Shape>mapMulti(Layer::forEach)
+        .filter(shape ->
+            shape.box().fromMillis() < untilMillis && fromMillis < shape.box().untilMillis());
   }
 
   public List<Shape> overlapping(Box box) {
     var found = new ArrayList<Shape>();
-    for (Layer layer : layers) {
-      if (layer.fromMillis < box.untilMillis() && box.fromMillis() < layer.untilMillis) {
-        for (int member : layer.members) {
-          if (shapes.get(member).box().overlaps(box)) {
-            found.add(shapes.get(member));
-          }
+    for (int i = firstEndingAfter(box.fromMillis()); i < layers.length; i++) {
+      if (layers[i].overlaps(box.fromMillis(), box.untilMillis())) {
+        for (TileBlock block : layers[i].blocks) {
+          block.forEachIn(box, found::add);
         }
       }
     }
     return found;
   }
 
-  /** For each of the {@link #shapes}, the numbers of the rows that it holds. */
-  public int[][] divide(Rows rows) {
-    int[][] byShape = new int[shapes.size()][];
-    Arrays.fill(byShape, NO_ROWS);
+  /** The tiles that hold any of the rows, in the order of their ids. */
+  public Collection<Portion> divide(Rows rows) {
+    var byTile = new TreeMap<Integer, Portion>();
     for (int[] span : bySpan(rows)) {
       long time = rows.timeMillis()[span[0]];
-      for (Layer layer : layers) {
-        if (layer.fromMillis <= time && time < layer.untilMillis) {
-          layer
-              .tree(shapes)
+      for (int i = firstEndingAfter(time); i < layers.length; i++) {
+        if (layers[i].fromMillis <= time && time < layers[i].untilMillis) {
+          layers[i]
+              .tree()
               .divide(
                   rows,
                   span,
-                  (near, shape) ->
-                      byShape[shape] =
-                          addHeld(byShape[shape], shapes.get(shape).box(), rows, near));
+                  (near, shape) -> {
+                    int[] earlier =
+                        byTile.get(shape.tile()) instanceof Portion some ? some.rows : NO_ROWS;
+                    int[] held = addHeld(earlier, shape.box(), rows, near);
+                    if (held.length > 0) {
+                      byTile.put(shape.tile(), new Portion(shape, held));
+                    }
+                  });
         }
       }
     }
-    return byShape;
+    return byTile.values();
+  }
+
+  private int firstEndingAfter(long millis) {
+    int low = 0;
+    for (int high = layers.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (reachMillis[middle] > millis) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 
   /** The numbers of the rows, in groups that no layer's start or end divides. */
@@ -120,25 +181,41 @@ public final class Tiling {
   }
 
   private static final class Layer {
-    final int[] members;
+    final List<TileBlock> blocks;
     final long fromMillis;
     final long untilMillis;
 
     /** Built on first use, since old layers take no rows. Two threads may both build it. */
     private volatile @Nullable LayerTree tree;
 
-    Layer(List<Shape> shapes, List<Integer> members) {
-      this.members = members.stream().mapToInt(Integer::intValue).toArray();
-      fromMillis =
-          members.stream().mapToLong(i -> shapes.get(i).box().fromMillis()).min().orElseThrow();
-      untilMillis =
-          members.stream().mapToLong(i -> shapes.get(i).box().untilMillis()).max().orElseThrow();
+    Layer(List<TileBlock> blocks) {
+      this.blocks = blocks;
+      long from = Box.FOREVER;
+      long until = Long.MIN_VALUE;
+      for (TileBlock block : blocks) {
+        for (TileBlock.Kind kind : block.kinds()) {
+          from = Math.min(from, kind.fromMillis());
+          until = Math.max(until, kind.untilMillis());
+        }
+      }
+      fromMillis = from;
+      untilMillis = until;
     }
 
-    LayerTree tree(List<Shape> shapes) {
+    boolean overlaps(long from, long until) {
+      return fromMillis < until && from < untilMillis;
+    }
+
+    void forEach(Consumer<Shape> action) {
+      blocks.forEach(block -> block.forEach(action));
+    }
+
+    LayerTree tree() {
       LayerTree built = tree;
       if (built == null) {
-        built = new LayerTree(shapes, members);
+        var shapes = new ArrayList<Shape>();
+        forEach(shapes::add);
+        built = new LayerTree(shapes);
         tree = built;
       }
       return built;

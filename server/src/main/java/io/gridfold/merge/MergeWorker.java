@@ -115,8 +115,10 @@ public final class MergeWorker {
     if (ownTilesAt != context.map().tilesChangedAt()) {
       ownTilesAt = context.map().tilesChangedAt();
       ownTiles =
-          context.map().tiles().stream()
-              .filter(tile -> tile.isHeldBy(context.self()))
+          context
+              .map()
+              .tiles()
+              .on(List.of(context.self()))
               .map(Tile::id)
               .collect(Collectors.toUnmodifiableSet());
     }

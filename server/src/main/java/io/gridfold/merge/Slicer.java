@@ -55,13 +55,12 @@ final class Slicer {
 
   private static void addDivided(
       Rows rows, Tiling tiling, IntPredicate wanted, Map<Integer, List<byte[]>> slices) {
-    int[][] byShape = tiling.divide(rows);
-    for (int shape = 0; shape < byShape.length; shape++) {
-      int tile = tiling.shapes().get(shape).tile();
-      if (byShape[shape].length > 0 && wanted.test(tile)) {
+    for (Tiling.Portion portion : tiling.divide(rows)) {
+      int tile = portion.shape().tile();
+      if (wanted.test(tile)) {
         slices
             .computeIfAbsent(tile, _ -> new ArrayList<>())
-            .add(RowsCodec.encode(rows, byShape[shape]));
+            .add(RowsCodec.encode(rows, portion.rows()));
       }
     }
   }

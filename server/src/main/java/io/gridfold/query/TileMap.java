@@ -34,7 +34,7 @@ final class TileMap {
       datasetsByName.put(dataset.name(), dataset);
       tilings.put(dataset.id(), map.tiling(dataset.id()));
     }
-    for (Tile tile : map.tiles()) {
+    for (Tile tile : map.tiles().unsettled()) {
       if (tile.isPlanned()) {
         planned.add(tile.id());
       } else if (tile.box().untilMillis() == Box.FOREVER

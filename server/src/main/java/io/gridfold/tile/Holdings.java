@@ -50,7 +50,11 @@ public record Holdings(
    * @param checked whether the node has written or read all of its files since it started
    */
   public record Load(
-      int tile, long rows, long sealedRows, long sealedBytes, long queryNanos, boolean checked) {}
+      int tile, long rows, long sealedRows, long sealedBytes, long queryNanos, boolean checked) {
+    public Load unchecked() {
+      return new Load(tile, rows, sealedRows, sealedBytes, queryNanos, false);
+    }
+  }
 
   /**
    * How far a held tile has come here.

@@ -63,9 +63,9 @@ class LayerDrawingTest {
 
   private static int routedAsByBruteForce(List<Shape> shapes, Rows rows) {
     var routed = new ArrayList<List<Integer>>();
-    int[][] byShape = new Tiling(shapes).divide(rows);
-    for (int shape = 0; shape < byShape.length; shape++) {
-      for (int row : byShape[shape]) {
+    for (Tiling.Portion portion : new Tiling(shapes).divide(rows)) {
+      int shape = shapes.indexOf(portion.shape());
+      for (int row : portion.rows()) {
         routed.add(List.of(row, shape));
       }
     }

@@ -64,7 +64,9 @@ class ChainTest {
   void itBeginsAlikeWhereverAnEarlierReleaseTookItsSnapshot() {
     LedgerState.Image image = ledger(0, 0).image();
     var restored =
-        new LedgerState(new LedgerState.Image(2, LEADER, image.map(), image.cuts(), null, null));
+        new LedgerState(
+            new LedgerState.Image(
+                2, LEADER, image.map(), image.settled(), image.cuts(), null, null));
     restored.apply(entry(0, restored.chain));
     restored.apply(entry(1, restored.chain));
     assertEquals(chain(0, 0, 0, 1), restored.chain);

@@ -46,7 +46,7 @@ class SlicerTest {
         parts.add(RowsCodec.encode(cluster(random)));
       }
       var slices = slice(parts);
-      for (Shape shape : TILING.shapes()) {
+      for (Shape shape : TILING.shapes().toList()) {
         assertEquals(
             rowsIn(parts, shape.box()),
             rowsIn(slices.getOrDefault(shape.tile(), List.of()), Box.ALL));
