@@ -36,31 +36,34 @@ final class FakeLeader implements Loop {
   private long beats;
 
   FakeLeader() {
-    var random = new SplittableRandom(1);
-    var meters = new PrometheusMeters();
-    var env =
-        new Env(
-            this,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            Voucher.onHeap(),
-            random,
-            () -> Instant.EPOCH,
-            meters,
-            null);
+    Env env = envOn(this);
     Tuning tuning = Tuning.standard(1 << 30);
     var view = new LedgerView(SELF, 1, tuning);
     var peers = new Peers(SELF, env);
     context = new Context(env, tuning, peers, view, new EntryFeed(env, peers, view, null), null);
     heartbeats = new LastHeartbeats(context);
     absences = new Absences(context);
+  }
+
+  static Env envOn(Loop loop) {
+    var random = new SplittableRandom(1);
+    var meters = new PrometheusMeters();
+    return new Env(
+        loop,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        Voucher.onHeap(),
+        random,
+        () -> Instant.EPOCH,
+        meters,
+        null);
   }
 
   static NodeInfo node(NodeId id, String machine, String zone) {

@@ -8,8 +8,11 @@ import io.gridfold.reading.Box;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -84,6 +87,21 @@ class TileTableTest {
     List<Tile> held = all.stream().filter(tile -> tile.isHeldBy(node)).toList();
     assertEquals(held, table.on(List.of(node)).sorted(Comparator.comparingInt(Tile::id)).toList());
     assertEquals(held.size(), table.countOn(node));
+    assertEquals(all.reversed(), table.newestFirst().toList());
+    Function<NodeId, String> place = one -> one.equals(node) ? null : "zone " + one.hashCode() % 4;
+    var unsettled = Set.copyOf(table.unsettled());
+    assertEquals(
+        all.stream()
+            .filter(tile ->
+                unsettled.contains(tile)
+                    || tile.replicas().stream()
+                            .map(place)
+                            .filter(Objects::nonNull)
+                            .distinct()
+                            .count()
+                        < 3)
+            .toList(),
+        table.unsettledOrInFewer(3, place).sorted(Comparator.comparingInt(Tile::id)).toList());
     List<Shape> shapes =
         all.stream().map(Tile::shape).filter(shape -> shape.dataset() == 1).toList();
     assertEquals(shapes, table.tiling(1).shapes().toList());
