@@ -59,12 +59,12 @@ final class Applier {
       @Override
       public void takeSnapshot(long index, Consumer<Object> chunks) {
         loop.callBack(() -> {
-          // Every start finds the last snapshot on disk, so none is taken twice.
+          // Every start is given the last snapshot, so none is taken twice.
           if (isPast(index)) {
             throw new IllegalStateException(
                 "cannot take snapshot " + index + " after entry " + appliedIndex);
           }
-          chunks.accept(machine.snapshot());
+          chunks.accept(new SnapshotWriter.Unencoded(machine.snapshot()));
         });
       }
 

@@ -71,13 +71,12 @@ final class Compactor {
    */
   RaftAppend withoutCompacted(RaftAppend append) {
     long previous = append.previous().index();
-    if (!(log.snapshot() instanceof Snapshot snapshot)
-        || previous >= snapshot.at().index()
-        || state.log().containsLogEntry(previous)) {
+    RaftLog entries = state.log();
+    if (previous >= entries.snapshotIndex() || entries.containsLogEntry(previous)) {
       return append;
     }
-    var later =
-        append.entries().stream().filter(entry -> entry.index() > snapshot.at().index()).toList();
-    return new RaftAppend(append.term(), snapshot.at(), later, append.commit(), append.ticket());
+    var at = new Position(entries.snapshotEntry().getTerm(), entries.snapshotIndex());
+    var later = append.entries().stream().filter(entry -> entry.index() > at.index()).toList();
+    return new RaftAppend(append.term(), at, later, append.commit(), append.ticket());
   }
 }

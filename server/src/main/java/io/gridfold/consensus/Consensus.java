@@ -5,6 +5,7 @@ import io.gridfold.env.NodeId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,8 @@ public interface Consensus {
     /** Takes each committed command, in order, from the last restored snapshot on. */
     void apply(byte[] command);
 
-    byte[] snapshot();
+    /** Takes the state as it is now. The result encodes it, and is called on any thread. */
+    Supplier<byte[]> snapshot();
 
     void restore(byte[] snapshot);
 

@@ -142,7 +142,7 @@ final class Followers {
     SnapshotEntry snapshot = state.log().snapshotEntry();
     if (now >= peer.nextSnapshotMillis && follower.matchIndex() < snapshot.getIndex()) {
       var chunk = (SnapshotChunk) ((List<?>) snapshot.getOperation()).getFirst();
-      int bytes = ((byte[]) chunk.getOperation()).length;
+      int bytes = RaftModels.snapshot(chunk).state().length;
       peer.nextSnapshotMillis = now + RESEND_SNAPSHOT_MILLIS * (1 + (bytes >> 22));
       follower.resetRequestBackoff();
       raft.sendSnapshotChunk(RaftModels.endpoint(from), snapshot.getIndex(), 0);

@@ -24,6 +24,44 @@ final class FrameFile {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int SCRUB_BYTES = 256 << 10;
 
+  /** A synced draft of the next file, with its first frame. */
+  static final class Begun {
+    private final AtomicFile file;
+    private final CRC32C crc = new CRC32C();
+    private final long size;
+    private boolean used;
+
+    private Begun(AtomicFile file, long size) {
+      this.file = file;
+      this.size = size;
+    }
+
+    /** Null if there is no room. */
+    static @Nullable Begun with(StoredBody body, Disk disk, String path) {
+      Begun begun = null;
+      try {
+        begun =
+            new Begun(
+                new AtomicFile(disk, path, path + "-next.new"),
+                (long) HEADER_BYTES + body.length());
+        write(begun.file, body, begun.crc);
+        begun.file.sync();
+        return begun;
+      } catch (DiskFullException _) {
+        if (begun != null) {
+          begun.dropIfUnused();
+        }
+        return null;
+      }
+    }
+
+    void dropIfUnused() {
+      if (!used) {
+        file.close();
+      }
+    }
+  }
+
   private final Disk disk;
   private final String folder;
   private final String name;
@@ -96,10 +134,28 @@ final class FrameFile {
       replace(body);
       return;
     }
+    use(file, written, (long) HEADER_BYTES + body.length());
+  }
+
+  /** The same with a draft and one more frame. False if somebody has deleted the draft. */
+  boolean replace(Begun begun, StoredBody body) {
+    close();
+    try {
+      write(begun.file, body, begun.crc);
+      begun.file.commit();
+    } catch (DamagedFileException _) {
+      return false;
+    }
+    begun.used = true;
+    use(begun.file, begun.crc, begun.size + HEADER_BYTES + body.length());
+    return true;
+  }
+
+  private void use(AtomicFile file, CRC32C written, long bytes) {
     output = file;
     forget();
     crc = written;
-    size = (long) HEADER_BYTES + body.length();
+    size = bytes;
   }
 
   /** Durably adds a frame, with one sync. After a failure the file must be read or replaced. */

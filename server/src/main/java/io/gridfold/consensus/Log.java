@@ -148,6 +148,14 @@ final class Log {
     return entries;
   }
 
+  List<RaftEntry> entriesAfter(long index) {
+    return List.copyOf(tailFrom(index + 1));
+  }
+
+  boolean hasEntry(long index) {
+    return firstIndex() <= index && index <= lastIndex();
+  }
+
   void vote(int term, @Nullable NodeId votedFor) {
     stand(new Standing(standing.founders(), term, votedFor, standing.known(), standing.blank()));
   }
@@ -186,12 +194,17 @@ final class Log {
 
   /** Makes every change durable. It costs nothing if there is none. */
   void sync() {
+    sync(null);
+  }
+
+  /** The same, and a file that is {@code begun} with this log's snapshot may become its own. */
+  void sync(FrameFile.@Nullable Begun begun) {
     if (!replaceFile && !standingChanged && changedFromIndex == CLEAN) {
       return;
     }
     voucher.beforeSync(mark());
     if (replaceFile || file.appendedBytes() > MAX_APPENDED_BYTES) {
-      file.replace(new Frame(standing, snapshot, firstIndex(), entries));
+      file.replace(new Frame(standing, snapshot, firstIndex(), entries), begun);
     } else {
       file.append(
           new Frame(

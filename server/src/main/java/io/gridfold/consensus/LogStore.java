@@ -18,10 +18,12 @@ import java.util.function.Supplier;
 final class LogStore implements RaftStore {
   private final Log log;
   private final RaftLoop loop;
+  private final SnapshotWriter snapshots;
   private final Supplier<RaftLog> raftLog;
 
   /** {@code raftLog} is not asked until MicroRaft has started. */
-  LogStore(Log log, RaftLoop loop, Supplier<RaftLog> raftLog) {
+  LogStore(Log log, RaftLoop loop, SnapshotWriter snapshots, Supplier<RaftLog> raftLog) {
+    this.snapshots = snapshots;
     this.raftLog = raftLog;
     this.log = log;
     this.loop = loop;
@@ -78,7 +80,13 @@ final class LogStore implements RaftStore {
 
   @Override
   public void persistSnapshotChunk(SnapshotChunk chunk) {
-    loop.callBack(() -> log.compact(RaftModels.snapshot(chunk)));
+    loop.callBack(() -> {
+      if (chunk.getOperation() instanceof SnapshotWriter.Unencoded) {
+        snapshots.write(chunk, log, loop);
+      } else {
+        log.compact(RaftModels.snapshot(chunk));
+      }
+    });
   }
 
   @Override

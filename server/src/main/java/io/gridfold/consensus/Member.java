@@ -86,7 +86,7 @@ final class Member implements RaftLoop.Listener, Transport {
     this.owner = owner;
     electionTimeout = new ElectionTimeout(options.heartbeatNanos());
     loop = new RaftLoop(env.consensusLoop(), options.heartbeatNanos(), electionTimeout, this);
-    var store = new LogStore(log, loop, this::raftLog);
+    var store = new LogStore(log, loop, owner.snapshots, this::raftLog);
     raft =
         (RaftNodeImpl)
             RaftNode.newBuilder()

@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
 final class Participant implements Consensus {
   private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
 
+  final SnapshotWriter snapshots;
+
   private final Env env;
   private final Options options;
   private final BiConsumer<NodeId, ConsensusMessage> send;
@@ -61,6 +63,7 @@ final class Participant implements Consensus {
     this.env = env;
     this.options = options;
     applier = new Applier(machine);
+    snapshots = new SnapshotWriter(env);
     random = new Random(seed);
     reports = new DamageReports(env.meters());
     founders = options.founders().stream().sorted().toList();
@@ -341,6 +344,7 @@ final class Participant implements Consensus {
     if (log == null) {
       return;
     }
+    snapshots.catchUp(log);
     member = new Member(env, options, log, applier, random, this);
     if (founding) {
       member.found();

@@ -128,11 +128,25 @@ final class RaftLogFile {
     return last.get();
   }
 
-  /** Atomically and durably replaces the log with one that holds this whole state. */
-  void replace(Frame whole) {
+  /** Begins the next log beside this one, on any thread. Null if there is no room. */
+  static FrameFile.@Nullable Begun begin(Disk disk, Frame whole) {
+    return FrameFile.Begun.with(StoredBody.of(whole), disk, FOLDER + "/" + LOG);
+  }
+
+  /**
+   * Atomically and durably replaces the log with one that holds this whole state.
+   *
+   * @param begun if given, it has the same snapshot
+   */
+  void replace(Frame whole, FrameFile.@Nullable Begun begun) {
     close();
     reaching = false;
-    log.replace(StoredBody.of(whole));
+    if (begun == null
+        || !log.replace(
+            begun,
+            StoredBody.of(new Frame(whole.standing, null, whole.fromIndex, whole.entries)))) {
+      log.replace(StoredBody.of(whole));
+    }
     firstFrameBytes = log.size();
     spendTrust();
     if (readError != null) {

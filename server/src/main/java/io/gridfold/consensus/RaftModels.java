@@ -139,7 +139,11 @@ final class RaftModels {
 
   static Snapshot snapshot(SnapshotChunk chunk) {
     return new Snapshot(
-        position(chunk), group(chunk.getGroupMembersView()), (byte[]) chunk.getOperation());
+        position(chunk),
+        group(chunk.getGroupMembersView()),
+        chunk.getOperation() instanceof SnapshotWriter.Unencoded own
+            ? own.bytes()
+            : (byte[]) chunk.getOperation());
   }
 
   private static List<RaftEndpoint> members(Group group) {

@@ -48,7 +48,7 @@ public final class AtomicFile implements AutoCloseable {
     disk.syncFolder(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
   }
 
-  /** Makes durable what was appended since the commit. */
+  /** Makes durable what has been appended. */
   public void sync() {
     output.sync();
   }

@@ -8,6 +8,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Stored;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,11 +65,14 @@ public final class LedgerMachine implements Consensus.Machine {
   }
 
   @Override
-  public byte[] snapshot() {
-    byte[] snapshot = state.image().encode();
+  public Supplier<byte[]> snapshot() {
+    LedgerState.Image image = state.image();
     snapshotsCounter.accept(1);
-    snapshotGauge.accept(snapshot.length);
-    return snapshot;
+    return () -> {
+      byte[] snapshot = image.encode();
+      snapshotGauge.accept(snapshot.length);
+      return snapshot;
+    };
   }
 
   @Override

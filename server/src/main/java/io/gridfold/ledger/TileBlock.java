@@ -39,6 +39,9 @@ record TileBlock(
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final VarHandle CHAR =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+
   /** What most tiles of a layer have in common. */
   record Kind(
       @JsonProperty("stage") Tile.Stage stage,
@@ -158,7 +161,7 @@ record TileBlock(
   }
 
   private static int shortAt(byte[] bytes, int at) {
-    return (bytes[at] & 0xff) | ((bytes[at + 1] & 0xff) << 8);
+    return (char) CHAR.get(bytes, at);
   }
 
   /** Makes a new block, or a changed copy of one. */
@@ -246,8 +249,7 @@ record TileBlock(
     }
 
     private void putShort(int at, int value) {
-      slots[at] = (byte) value;
-      slots[at + 1] = (byte) (value >> 8);
+      CHAR.set(slots, at, (char) value);
     }
   }
 }

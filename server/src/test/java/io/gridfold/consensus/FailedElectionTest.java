@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,8 +136,9 @@ class FailedElectionTest implements Loop, Consensus.Machine {
   public void apply(byte[] command) {}
 
   @Override
-  public byte[] snapshot() {
-    return new byte[0];
+  public Supplier<byte[]> snapshot() {
+    byte[] encoded = new byte[0];
+    return () -> encoded;
   }
 
   @Override

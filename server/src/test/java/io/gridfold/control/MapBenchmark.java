@@ -102,9 +102,10 @@ final class MapBenchmark {
   }
 
   private void snapshot() {
-    byte[] snapshot = machine.snapshot();
+    byte[] snapshot = machine.snapshot().get();
     System.out.printf("a snapshot has %.1f MB%n", snapshot.length / 1e6);
     repeat("take a snapshot", machine::snapshot);
+    repeat("encode a snapshot, off the loops", machine.snapshot());
     repeat(
         "restore a snapshot",
         () -> {

@@ -44,7 +44,8 @@ final class OldAgeTest {
   private void age() {
     cluster.awaitCaughtUp(cluster.hosts);
     Tape tape = cluster.tape(cluster.leader());
-    var snapshot = new Snapshot(new Position(9, ENTRIES), tape.consensus.known(), tape.snapshot());
+    var snapshot =
+        new Snapshot(new Position(9, ENTRIES), tape.consensus.known(), tape.snapshot().get());
     var message = new RaftSnapshot(9, snapshot, new Ticket(0, 0));
     for (Host host : cluster.hosts) {
       List<Host> others = cluster.others(host);

@@ -6,6 +6,7 @@ import io.gridfold.sim.world.Host;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** One process's machine. It counts commands, and checks each step against the history. */
 final class Tape implements Consensus.Machine {
@@ -50,8 +51,10 @@ final class Tape implements Consensus.Machine {
   }
 
   @Override
-  public byte[] snapshot() {
-    return ByteBuffer.allocate(snapshotBytes).putInt(count).putLong(history.hash(count)).array();
+  public Supplier<byte[]> snapshot() {
+    byte[] encoded =
+        ByteBuffer.allocate(snapshotBytes).putInt(count).putLong(history.hash(count)).array();
+    return () -> encoded;
   }
 
   @Override
