@@ -34,7 +34,7 @@ public final class Heart {
   private final TrafficSampler sampler;
   private final BooleanSupplier ledgerCaughtUp;
   private final Map<NodeId, Heartbeat> toPassOn = new LinkedHashMap<>();
-  private final Pacer beater;
+
   private final Pacer passer;
   private final DiskReserve reserve;
   private final Isolation isolation;
@@ -65,7 +65,7 @@ public final class Heart {
     this.intake = intake;
     this.sampler = sampler;
     this.ledgerCaughtUp = ledgerCaughtUp;
-    beater = new Pacer(context.loop(), () -> periodNanos(context), this::beat);
+
     passer = new Pacer(context.loop(), () -> PASS_ON_NANOS, this::passOn);
     this.reserve = reserve;
     isolation = new Isolation(context, raftIsBusy);
@@ -73,7 +73,7 @@ public final class Heart {
 
   static long periodNanos(Context context) {
     return Math.min(
-        Math.max(context.map().nodes().size(), 10) * 10L * Tuning.MILLIS,
+        Math.max(Math.ceilDiv(context.map().nodes().size(), 10), 1) * 100L * Tuning.MILLIS,
         context.tuning().downNanos() / 6);
   }
 
@@ -152,7 +152,7 @@ public final class Heart {
     if (to != null && !isSilent()) {
       context.send(to, new Heartbeats(List.of(beat), relayed));
     }
-    beater.later();
+    context.loop().scheduleNext(periodNanos(context), this::beat);
   }
 
   private boolean isSilent() {

@@ -20,9 +20,17 @@ public interface Loop extends Executor {
   /** Runs the task on this loop, no sooner than the delay. Any thread may call this. */
   void schedule(long delayNanos, Runnable task);
 
-  /** Runs the task again and again, with the period between the end of one run and the next. */
+  /**
+   * Schedules the next run of a periodic task, one period from now. A loop may move it by up to
+   * half of that, so that its periodic tasks share their wake-ups.
+   */
+  default void scheduleNext(long periodNanos, Runnable task) {
+    schedule(periodNanos, task);
+  }
+
+  /** Runs the task again and again; see {@link #scheduleNext}. */
   default void every(long periodNanos, Runnable task) {
-    schedule(
+    scheduleNext(
         periodNanos,
         () -> {
           task.run();

@@ -36,7 +36,7 @@ public final class DiskReserve {
             free -> {
               freeBytes = free;
               freeGauge.accept(free);
-              context.loop().schedule(periodNanos, this::start);
+              context.loop().scheduleNext(periodNanos, this::start);
             });
   }
 

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * while each counts as sent just before the stall. Owned by the main loop.
  */
 final class Stalls {
-  private static final long TICK_NANOS = 250 * Tuning.MILLIS;
+  private static final long TICK_NANOS = 200 * Tuning.MILLIS;
 
   /** A request that has lain for less still ends within the 5 seconds for which a client waits. */
   private static final long STALL_NANOS = 1_500 * Tuning.MILLIS;

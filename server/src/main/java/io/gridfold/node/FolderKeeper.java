@@ -6,6 +6,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Pacer;
+import io.gridfold.env.Stored;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.Ballast;
 import io.gridfold.ledger.Change;
@@ -30,7 +31,7 @@ final class FolderKeeper {
   private final Pacer writer;
   private boolean stopping;
   private boolean busy;
-  private @Nullable Identity written;
+  private byte @Nullable [] written;
   private long writtenCatalogCut = -1;
 
   FolderKeeper(Context context, Consensus consensus) {
@@ -117,7 +118,7 @@ final class FolderKeeper {
         () -> identity.write(disk),
         hadRoom -> {
           if (hadRoom) {
-            written = identity;
+            written = Stored.encode(identity);
             writtenCatalogCut = header.catalogCut();
           }
         });
@@ -125,7 +126,7 @@ final class FolderKeeper {
 
   private void scrub() {
     consensus.scrub();
-    if (written instanceof Identity expected) {
+    if (written instanceof byte[] expected) {
       onDisk(
           () -> isThere(expected),
           there -> {
@@ -137,9 +138,9 @@ final class FolderKeeper {
     }
   }
 
-  private boolean isThere(Identity expected) {
+  private boolean isThere(byte[] expected) {
     try {
-      expected.check(disk);
+      Identity.check(disk, expected);
       return true;
     } catch (DamagedFileException damage) {
       reports.report(damage, "it will be written again");

@@ -8,6 +8,7 @@ import io.gridfold.env.Stored;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.StoredLedger;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,10 +62,10 @@ record Identity(
                     theirs -> ours.id() == theirs.id() && !ours.name().equals(theirs.name())));
   }
 
-  /** Throws {@link DamagedFileException} unless the disk holds this one. Blocks on the disk. */
-  void check(Disk disk) {
-    if (!equals(readOrThrow(disk))) {
-      throw new DamagedFileException(PATH, "it is gone, or not the one that was written");
+  /** Throws {@link DamagedFileException} unless the disk holds these bytes. Blocks on the disk. */
+  static void check(Disk disk, byte[] encoded) {
+    if (!Arrays.equals(encoded, CheckedFile.readExisting(disk, PATH))) {
+      throw new DamagedFileException(PATH, "it is not the one that was written");
     }
   }
 

@@ -26,6 +26,12 @@ final class MappingRoom {
     }
   }
 
+  static void collectIfAny() {
+    if (MAPPED.getCount() > 0) {
+      System.gc();
+    }
+  }
+
   private static boolean isFull() {
     return MAPPED.getCount() >= MOST;
   }

@@ -19,6 +19,7 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
   private static final long TASK_TURN_MILLIS = 1;
 
   private final EventLoop events;
+  private final long startedAtNanos = System.nanoTime();
 
   NettyLoop(String name) {
     events =
@@ -56,5 +57,12 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
   @Override
   public void schedule(long delayNanos, Runnable task) {
     var _ = events.schedule(Fatal.guard(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** Periods count from the loop's own start, or all the nodes of a machine would wake at once. */
+  @Override
+  public void scheduleNext(long periodNanos, Runnable task) {
+    long leftNanos = periodNanos - (nanoTime() - startedAtNanos) % periodNanos;
+    schedule(2 * leftNanos < periodNanos ? leftNanos + periodNanos : leftNanos, task);
   }
 }

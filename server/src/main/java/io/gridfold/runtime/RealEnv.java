@@ -19,7 +19,7 @@ import java.util.function.LongConsumer;
 /** Builds the outside world of a node process. Its threads run until the process ends. */
 public final class RealEnv {
 
-  private static final long SAMPLE_NANOS = 250 * MILLIS;
+  private static final long SAMPLE_NANOS = 500 * MILLIS;
 
   /** The addresses of a mapping are freed only by a collection. */
   private static final long COLLECT_NANOS = 20 * SECONDS;
@@ -33,10 +33,12 @@ public final class RealEnv {
     var resolver = new Pool("resolver", 2, () -> {}, meters);
     var threads = new PeerThreads(main, new NettyLoop("bulk"), resolver);
     var network = new PeerNetwork(peers, threads, meters);
-    main.every(SAMPLE_NANOS, scheduler::sample);
-    watchDelay(
-        main, meters.timer("gridfold_loop_delay_seconds", "How late the main loop runs a timer"));
-    new NettyLoop("collector").every(COLLECT_NANOS, System::gc);
+
+    sample(
+        main,
+        scheduler,
+        meters.timer("gridfold_loop_delay_seconds", "How late the main loop runs a timer"));
+    new NettyLoop("collector").every(COLLECT_NANOS, MappingRoom::collectIfAny);
     return new Env(
         main,
         new NettyLoop("consensus"),
@@ -55,13 +57,14 @@ public final class RealEnv {
         scheduler.queryLoops());
   }
 
-  private static void watchDelay(Loop loop, LongConsumer delay) {
+  private static void sample(Loop loop, Scheduler scheduler, LongConsumer delay) {
     long due = loop.nanoTime() + SAMPLE_NANOS;
     loop.schedule(
         SAMPLE_NANOS,
         () -> {
           delay.accept(loop.nanoTime() - due);
-          watchDelay(loop, delay);
+          scheduler.sample();
+          sample(loop, scheduler, delay);
         });
   }
 }

@@ -70,23 +70,25 @@ class LogTest {
   }
 
   @Test
-void whatHappensWhileASnapshotIsWrittenIsKept() {
-  var snapshot = new Snapshot(new Position(1, 3), GROUP, new byte[1]);
-  var begun = RaftLogFile.begin(disk, new RaftLogFile.Frame(log.standing(), snapshot, 4, log.entriesAfter(3)));
-  log.vote(2, B);
-  log.truncateFrom(5);
-  log.append(new RaftEntry(2, 5, null, null));
-  log.sync();
-  log.compact(snapshot);
-  log.sync(begun);
-  begun.dropIfUnused();
-  log.append(new RaftEntry(2, 6, null, null));
+  void whatHappensWhileASnapshotIsWrittenIsKept() {
+    var snapshot = new Snapshot(new Position(1, 3), GROUP, new byte[1]);
+    var begun =
+        RaftLogFile.begin(
+            disk, new RaftLogFile.Frame(log.standing(), snapshot, 4, log.entriesAfter(3)));
+    log.vote(2, B);
+    log.truncateFrom(5);
+    log.append(new RaftEntry(2, 5, null, null));
+    log.sync();
+    log.compact(snapshot);
+    log.sync(begun);
+    begun.dropIfUnused();
+    log.append(new RaftEntry(2, 6, null, null));
 
-  assertEquals(List.of("1/4", "2/5", "2/6"), entriesAfterRestart());
-  assertEquals(B, Remembered.on(disk).votedFor());
-}
+    assertEquals(List.of("1/4", "2/5", "2/6"), entriesAfterRestart());
+    assertEquals(B, Remembered.on(disk).votedFor());
+  }
 
-private List<String> entriesAfterRestart() {
+  private List<String> entriesAfterRestart() {
     return restart().entries().stream().map(entry -> entry.term() + "/" + entry.index()).toList();
   }
 
