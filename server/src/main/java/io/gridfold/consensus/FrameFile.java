@@ -26,13 +26,13 @@ final class FrameFile {
 
   /** A synced draft of the next file, with its first frame. */
   static final class Begun {
-    private final AtomicFile file;
+    private final AtomicFile draft;
     private final CRC32C crc = new CRC32C();
     private final long size;
     private boolean used;
 
-    private Begun(AtomicFile file, long size) {
-      this.file = file;
+    private Begun(AtomicFile draft, long size) {
+      this.draft = draft;
       this.size = size;
     }
 
@@ -44,8 +44,8 @@ final class FrameFile {
             new Begun(
                 new AtomicFile(disk, path, path + "-next.new"),
                 (long) HEADER_BYTES + body.length());
-        write(begun.file, body, begun.crc);
-        begun.file.sync();
+        write(begun.draft, body, begun.crc);
+        begun.draft.sync();
         return begun;
       } catch (DiskFullException _) {
         if (begun != null) {
@@ -57,7 +57,7 @@ final class FrameFile {
 
     void dropIfUnused() {
       if (!used) {
-        file.close();
+        draft.close();
       }
     }
   }
@@ -141,13 +141,13 @@ final class FrameFile {
   boolean replace(Begun begun, StoredBody body) {
     close();
     try {
-      write(begun.file, body, begun.crc);
-      begun.file.commit();
+      write(begun.draft, body, begun.crc);
+      begun.draft.commit();
     } catch (DamagedFileException _) {
       return false;
     }
     begun.used = true;
-    use(begun.file, begun.crc, begun.size + HEADER_BYTES + body.length());
+    use(begun.draft, begun.crc, begun.size + HEADER_BYTES + body.length());
     return true;
   }
 

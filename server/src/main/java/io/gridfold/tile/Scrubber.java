@@ -28,6 +28,9 @@ final class Scrubber {
   /** The most that one step reads, since it holds up the tile's checkpoints. */
   private static final long STEP_BYTES = 8 << 20;
 
+  /** Going over a few small tiles at every tick would treble an idle node's CPU. */
+  private static final int TICKS_BETWEEN_ROUNDS = 10;
+
   /** The golden ratio in 64 bits, whose multiples lie evenly round a circle. */
   private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
@@ -48,6 +51,7 @@ final class Scrubber {
   private final long firstTurn;
 
   private long roundBytesPerTick;
+  private long ticks;
   private boolean looking;
 
   Scrubber(Context context, Tiles tiles) {
@@ -74,12 +78,13 @@ final class Scrubber {
 
   /** Call it once every replica has tried its own files. */
   void tick() {
-    if (looks.isEmpty()) {
+    boolean mayBegin = ticks++ % TICKS_BETWEEN_ROUNDS == 0;
+    if (looks.isEmpty() && mayBegin) {
       looks.addAll(tiles.all());
       paceRound();
     }
     look();
-    if (round.waiting.isEmpty()) {
+    if (round.waiting.isEmpty() && (mayBegin || !unchecked.isEmpty())) {
       tiles.all().stream()
           .sorted(Comparator.comparingLong(replica -> replica.id() * SPREAD + firstTurn))
           .forEach(round.waiting::add);
