@@ -39,12 +39,15 @@ public sealed interface LeaderMessage extends Message {
     /** Any chunk that is on its way as a tile is born counts as touching it. */
     private static final int EARLY_CUTS = 50;
 
+    /** Finds an open tile without making the shapes of a whole layer. */
+    private static final Box LAST_POINT = new Box(0, 1, 0, 1, Box.FOREVER - 1, Box.FOREVER);
+
     /** Whether a large cluster has the dataset in one tile, which has hardly been written. */
     public static boolean areWanted(int dataset, Context context) {
       ClusterMap map = context.map();
       return map.isLarge()
           && map.dataset(dataset) != null
-          && map.tiling(dataset).shapes().stream()
+          && map.tiling(dataset).overlapping(LAST_POINT).stream()
               .limit(1)
               .anyMatch(shape ->
                   shape.box().equals(Box.ALL)

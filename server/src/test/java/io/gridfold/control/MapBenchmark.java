@@ -134,6 +134,9 @@ final class MapBenchmark {
     var replicas = new Replicas(context, leader.heartbeats, leader.absences);
     leader.nowNanos += 3_600 * Tuning.SECONDS;
     repeat("plan a trim" + when, () -> entry(trimmer));
+    repeat(
+        "plan streams" + when,
+        () -> entry(new Prefixes(context, leader.heartbeats, new Traffic(context))));
     repeat("plan replicas" + when, () -> entry(replicas));
     repeat(
         "the status" + when,
