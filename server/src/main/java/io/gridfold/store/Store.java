@@ -169,6 +169,11 @@ final class Store implements TileStore {
   }
 
   @Override
+  public int headRows() {
+    return contents.version().hot().headRows();
+  }
+
+  @Override
   public CompletableFuture<Void> close() {
     return files.close();
   }

@@ -91,6 +91,9 @@ public interface TileStore {
 
   Size size();
 
+  /** The rows in its head, which each checkpoint writes again. */
+  int headRows();
+
   /** Stops background work. Once the future ends, the store touches its folder no more. */
   CompletableFuture<Void> close();
 }

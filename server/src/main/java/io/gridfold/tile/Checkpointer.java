@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Decides when replicas write their rows to files: after a while, sooner when the buffer is
@@ -42,10 +43,15 @@ final class Checkpointer {
 
     /**
      * A start replays the unsaved rows, and those in slabs are cheap to save. So they age twice as
-     * fast.
+     * fast, less the share of the head, which is written again each time. So a tile mostly falls
+     * due just after a bin has closed.
      */
     long ageNanos() {
-      return size.headBytes() > 0 && unsavedRows() > MANY_ROWS ? 2 * nanos : nanos;
+      if (size.headBytes() == 0 || unsavedRows() <= MANY_ROWS) {
+        return nanos;
+      }
+      double written = (double) unsavedRows() + follower(replica).store.headRows();
+      return Math.max(nanos, (long) (2.0 * nanos * unsavedRows() / written));
     }
   }
 
@@ -185,15 +191,20 @@ final class Checkpointer {
       // Sealing would fold the drill's backlog.
       return;
     }
-    Dirty oldest = Collections.max(dirty, Comparator.comparingLong(Dirty::ageNanos));
+    // While another replica holds most of the buffer, a checkpoint here would free nothing.
+    long middleCut = (context.map().header().trim() + context.view().cut()) / 2;
+    ToLongFunction<Dirty> age =
+        one ->
+            one.ageNanos()
+                * (urgent && follower(one.replica).durableThrough() <= middleCut ? 8 : 1);
+    Dirty oldest = Collections.max(dirty, Comparator.comparingLong(age));
     // Tiles that are born together drift apart, because each falls due at an age of its own.
-    long dueNanos =
-        tuning.checkpointNanos() / (urgent ? 8 : 1) / 16 * (9 + oldest.replica.id() % 8);
+    long dueNanos = tuning.checkpointNanos() / 16 * (9 + oldest.replica.id() % 8);
     if (memoryBytes > (tuning.bytesFor(HeapShare.UNSEALED_ROWS) - borrowedBytes) / 2) {
       start(Collections.max(dirty, Comparator.comparingLong(Dirty::bytes)).replica);
     } else if (crowded) {
       start(Collections.max(dirty, Comparator.comparingLong(Dirty::unsavedRows)).replica);
-    } else if (oldest.ageNanos() > (busy && !urgent ? dueNanos * 3 / 2 : dueNanos)) {
+    } else if (age.applyAsLong(oldest) > (busy && !urgent ? dueNanos * 3 / 2 : dueNanos)) {
       start(oldest.replica);
     }
   }
