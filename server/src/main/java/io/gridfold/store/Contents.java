@@ -50,7 +50,7 @@ final class Contents {
   /** Slices with fewer rows than this, on average, are joined before they are searched for. */
   private static final int WORTH_A_BATCH = 128;
 
-  private static final int PASSING_ROWS = Rows.batchSize(1 << 15);
+  static final int PASSING_ROWS = Rows.batchSize(1 << 15);
 
   /** With its index, and a sensor of the usual length. */
   private static final int TAIL_BYTES_A_ROW = 58;
@@ -225,13 +225,23 @@ final class Contents {
    * rows that are still in memory, so a tile that has gone quiet sets nothing aside.
    */
   private int spareRows(Version now) {
-    return (int) Math.min(tailRows(now), now.rowsInTails() * 5 / 4);
+    return isFast(now) ? tailRows(now) : (int) Math.min(tailRows(now), now.rowsInTails() * 5 / 4);
   }
 
   /** Rows that are soon divided only pass through, so their tails are small. */
   private int tailRows(Version now) {
     int most = node.settings.tailRows();
-    return now.hot().hasFront() ? Math.min(most, PASSING_ROWS) : most;
+    return now.hot().hasFront() && !isFast(now) ? Math.min(most, PASSING_ROWS) : most;
+  }
+
+  /**
+   * Recent versions keep their tails for seconds, so the collector copies small ones, and the node
+   * stands still meanwhile. It never copies full-sized ones. A tile gets those once its head is as
+   * large.
+   */
+  private boolean isFast(Version now) {
+    long most = node.settings.tailRows();
+    return most > PASSING_ROWS && now.hot().headBytes() >= most * TAIL_BYTES_A_ROW;
   }
 
   /** The memory that adding so many rows would set aside for later ones, at most. */

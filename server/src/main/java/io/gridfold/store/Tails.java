@@ -43,8 +43,11 @@ record Tails(
     return sum(side, Tail::rows) + waitingRows();
   }
 
+  /** A large tail's divided rows go within seconds, and a checkpoint would free them no sooner. */
   long memoryBytes() {
-    return sum(side, Tail::memoryBytes) + sum(arrivals, Tail::memoryBytes);
+    long passed = Math.max(0, arrivalRows() - waitingRows() - Contents.PASSING_ROWS);
+    long room = Math.max(1, sum(arrivals, tail -> tail.contents().timeMillis().length));
+    return sum(side, Tail::memoryBytes) + sum(arrivals, Tail::memoryBytes) * (room - passed) / room;
   }
 
   boolean isEmpty() {
