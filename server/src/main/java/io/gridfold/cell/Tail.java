@@ -147,7 +147,7 @@ public final class Tail implements Part {
   /** Offers a walk the readings from one row on. */
   public void offer(int firstRow, Walk walk) {
     if (walk.box().overlaps(bounds)) {
-      TailScan.offer(rows, firstRow, walk);
+      TailScan.offer(this, firstRow, walk);
     }
   }
 

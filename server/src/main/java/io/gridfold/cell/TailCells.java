@@ -37,7 +37,7 @@ final class TailCells {
     int first = 0;
     for (Run run : built) {
       if (first + run.rows() > tail.rows()) {
-        TailScan.offer(tail.contents(), first, walk);
+        TailScan.offer(tail, first, walk);
         return;
       }
       toSearch.accept(run);
@@ -46,7 +46,7 @@ final class TailCells {
     }
     int from = first;
     int rows = tail.rows() - from;
-    long cost = rows + (long) TESTING_A_ROW * TailScan.offer(tail.contents(), from, walk);
+    long cost = rows + (long) TESTING_A_ROW * TailScan.offer(tail, from, walk);
     if (spent.addAndGet(cost) >= (long) BUILDING_A_ROW * rows
         && rows >= Math.min(LEAST_LEAVES, known.leafRows / 2) * known.leafRows
         && building.compareAndSet(false, true)) {

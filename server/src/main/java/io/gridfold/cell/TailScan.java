@@ -5,25 +5,44 @@ import io.gridfold.env.Work;
 import io.gridfold.kernel.Kernels;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import io.gridfold.walk.Marks;
 import io.gridfold.walk.PlainBox;
 import io.gridfold.walk.Walk;
 import java.util.Arrays;
 
 /** Offers a walk the rows that are not in cells. Any thread may call it. */
 final class TailScan {
+  /** If a box holds one row in so many, vectors add them up sooner than a list of them is made. */
+  private static final int DENSE_ONE_IN = 16;
+
   private TailScan() {}
 
   /** Returns how many rows were in the box's place. */
-  static int offer(Rows rows, int firstRow, Walk walk) {
+  static int offer(Tail tail, int firstRow, Walk walk) {
+    Rows rows = tail.contents();
     PlainBox plain = walk.plainBox();
+    int span = walk.times().interval(tail.bounds().fromMillis());
+    boolean inOneSpan =
+        span >= 0
+            && span < walk.times().intervals()
+            && tail.bounds().untilMillis() <= walk.times().edge(span + 1);
     Work.ROW_SCANNED.count(rows.size() - firstRow);
     Scratch scratch = Scratch.get();
     int[] found = scratch.leafRows;
     int inPlace = 0;
     for (int from = firstRow; from < rows.size(); from += found.length) {
       Turn.giveWay();
-      int count =
-          findInPlace(rows, from, Math.min(rows.size(), from + found.length), walk.box(), scratch);
+      int until = Math.min(rows.size(), from + found.length);
+      int words = (until - from) / Long.SIZE;
+      int marked = markInPlace(rows, from, words, walk.box(), scratch.tailMarks);
+      if (plain != null && inOneSpan && DENSE_ONE_IN * marked > Long.SIZE * words) {
+        long[] sums = new long[4];
+        Kernels.rows().total(rows.valueE6(), from, Long.SIZE * words, scratch.tailMarks, sums);
+        plain.totals.addHalves(span, marked, sums[0], sums[1], sums[2], sums[3]);
+        Arrays.fill(scratch.tailMarks, 0);
+        inPlace += marked;
+      }
+      int count = list(rows, from, until, walk.box(), scratch);
       inPlace += count;
       long seen = 0;
       for (int i = 0; i < count; i++) {
@@ -67,11 +86,8 @@ final class TailScan {
     question.totals.addHalves(span, added, sum, highHalves, min, max);
   }
 
-  /** Lists the rows that are in the box's place. The comparing has no branch to mispredict. */
-  private static int findInPlace(Rows rows, int from, int until, Box box, Scratch scratch) {
-    int[] found = scratch.leafRows;
-    long[] marks = scratch.tailMarks;
-    int words = (until - from) / Long.SIZE;
+  /** Marks those of some words' rows that are in the box's place, and returns how many they are. */
+  private static int markInPlace(Rows rows, int from, int words, Box box, long[] marks) {
     Arrays.fill(marks, 0, words, -1);
     Kernels.rows()
         .keepWithin(
@@ -84,6 +100,14 @@ final class TailScan {
             box.lonUntilE7() - 1,
             box.latUntilE7() - 1,
             marks);
+    return Marks.count(marks, Long.SIZE * words);
+  }
+
+  /** Lists the marked rows, and those after the last whole word that are in the box's place. */
+  private static int list(Rows rows, int from, int until, Box box, Scratch scratch) {
+    int[] found = scratch.leafRows;
+    long[] marks = scratch.tailMarks;
+    int words = (until - from) / Long.SIZE;
     int count = 0;
     for (int word = 0; word < words; word++) {
       for (long rest = marks[word]; rest != 0; rest &= rest - 1) {
