@@ -43,7 +43,7 @@ final class RunIndexes {
       for (RunIndex index : runs) {
         if (!index.offer(walk, box, scratch)) {
           others.add(index.run);
-          if (!building && index.isPaidFor()) {
+          if (!building && index.isPaidFor() && Slab.serves(walk)) {
             begin(index, tile);
           }
         }
