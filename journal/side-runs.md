@@ -72,4 +72,4 @@ A search reads about 50 leaves at 1.3 µs: 23% is waiting for memory, 18% copyin
 | leaves of 512 rows | 88 |
 | check words by additions alone | within the noise |
 
-On paper, thin slices under an overview would take 65. One second slab for these rows, whose bins close a minute later, would take about 25. That is a lane again, though only one, and is the next thing to try.
+On paper, thin slices under an overview would take 65. One second slab for these rows, whose bins close a minute later, would take about 25. That is a lane again, though only one, and [slabs for runs](slabs-for-runs.md) were built instead.

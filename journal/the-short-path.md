@@ -44,6 +44,16 @@ The kernel's priorities turned out to be needed after all, at one level. Weights
 nodes share their cores, nothing else puts one node's feed before another's queries. This is argued: runs without the
 priority, and without the pauses, were both far worse, but the machine's other load rose meanwhile.
 
+## Not starting again
+
+Until 0.5.0, a query that was broken off dropped the shares that it had searched, and the gateway planned it anew. Now
+the gateway gets the cut, the shares that are left and the totals so far. Only the share that was broken off is searched
+twice, for 5 ms at most.
+
+The shorter design was to move those shares straight to this node's threads for large queries. It was dropped on paper:
+nothing would then ask another replica, so a stalled disk or a cold node would hold queries that its peers could answer.
+Neither was timed.
+
 ## Fresh cuts without the main loop
 
 All queries that arrive before a round begins share one future, which the main loop withdraws before the round asks
