@@ -34,4 +34,9 @@ On a [real node](the-cost-of-a-query.md) the copies then took 13% of the searche
 
 The copies cost more than the 1% of the rows that they hold, because a window meets about five of them, and each costs a chain of cache misses however few rows it has.
 
+## Paying first was wrong for the usual side runs
+
+Three nodes of 16 GiB at 4 x, with 19 minutes stored, collapsed as their queries began: a search took 4 ms, with 380 MB of reads and 10,000 major faults a second. The side runs had left the page cache
+during the preload, before any query could pay for their copies. So a recent side run now gets its copy as it is written, and keeps it. A storm's runs must still pay.
+
 Not measured: a storm, a pool that is short, and other sizes of leaf.

@@ -25,6 +25,9 @@ public final class RunIndex {
 
     /** Whether a search has used the slab since the last look. A race only drops it early. */
     boolean used;
+
+    /** Whether a build has begun. After that, only searches bring another. */
+    boolean tried;
   }
 
   public final Run run;

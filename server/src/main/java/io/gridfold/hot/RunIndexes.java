@@ -5,23 +5,32 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.OutdatedException;
 import io.gridfold.walk.Walk;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds the slabs of a node's {@link RunIndex}es, one at a time, once searches have paid for them.
- * It drops those that go unused, as they do once their runs have been merged, and the oldest when
- * {@link HotMemory} wants the room. Any thread may call it.
+ * Builds the slabs of a node's {@link RunIndex}es, one at a time. The recent side runs are wanted:
+ * they get theirs at once, since their pages may be gone when the first query comes. Any other gets
+ * one once searches have paid for it, and loses it when it goes unused, as after a merge, or when
+ * {@link HotMemory} needs the room. Any thread may call it.
  */
 final class RunIndexes {
   /** A slab is dropped after one to two times so many ticks without a search. */
   private static final int IDLE_TICKS = 150;
 
+  private static final int TICK_MILLIS = 100;
+
   private record Built(RunIndex.Slot slot, Demand tile, SlabWriter writer) {}
+
+  /** A tile that is no longer written says no more, so what it wanted lapses. */
+  private record Wanted(List<RunIndex> runs, long untilTick) {}
 
   final Readers readers;
   private final HotMemory memory;
   private final List<Built> built = new ArrayList<>();
+  private final Map<Demand, Wanted> wanted = new LinkedHashMap<>();
   private volatile boolean building;
   private long ticks;
 
@@ -53,6 +62,30 @@ final class RunIndexes {
     }
   }
 
+  /** Replaces a tile's wanted runs. */
+  synchronized void want(Demand tile, List<RunIndex> runs) {
+    List<RunIndex> suited =
+        runs.stream().filter(one -> RunSlab.suits(one.run, tile.shape)).toList();
+    if (suited.isEmpty()) {
+      wanted.remove(tile);
+    } else {
+      wanted.put(tile, new Wanted(suited, ticks + tile.shape.spanMillis() / TICK_MILLIS));
+    }
+  }
+
+  private boolean isWanted(Built slab) {
+    return wanted.get(slab.tile) instanceof Wanted some
+        && some.runs.stream().anyMatch(index -> index.slot.equals(slab.slot));
+  }
+
+  private void beginWanted(Demand tile, Wanted some) {
+    for (RunIndex index : some.runs) {
+      if (!index.slot.tried && memory.hasRoomForRuns(RunSlab.bytes(index.run))) {
+        begin(index, tile);
+      }
+    }
+  }
+
   /** A run that gets no slab now must pay again before the next try. */
   private synchronized void begin(RunIndex index, Demand tile) {
     if (building) {
@@ -63,6 +96,7 @@ final class RunIndexes {
         && RunSlab.suits(index.run, tile.shape)
         && memory.hasRoomForRuns(RunSlab.bytes(index.run))) {
       building = true;
+      index.slot.tried = true;
       memory.background.execute(() -> build(index, tile));
     }
   }
@@ -90,18 +124,24 @@ final class RunIndexes {
 
   synchronized void tick() {
     if (++ticks % IDLE_TICKS == 0) {
-      built.removeIf(slab -> !slab.slot.used && drop(slab));
+      wanted.values().removeIf(some -> some.untilTick < ticks);
+      built.removeIf(slab -> !slab.slot.used && !isWanted(slab) && drop(slab));
       built.forEach(slab -> slab.slot.used = false);
       report();
     }
     while (!built.isEmpty() && memory.wantsRoomFromRuns()) {
-      drop(built.removeFirst());
+      Built first =
+          built.stream().filter(slab -> !isWanted(slab)).findFirst().orElse(built.getFirst());
+      built.remove(first);
+      drop(first);
       report();
     }
+    wanted.forEach(this::beginWanted);
   }
 
   /** Drops the slabs of a tile that has closed. */
   synchronized void dropAll(Demand tile) {
+    wanted.remove(tile);
     if (built.removeIf(slab -> slab.tile.equals(tile) && drop(slab))) {
       report();
     }

@@ -317,6 +317,7 @@ final class Contents {
     own = segments.hold();
     news.forEach(Runnable::run);
     version = version.with(segments, version.hot().refreshed(), version.tails().sealed(tails));
+    version.hot().onRuns(segments::during);
     if (!news.isEmpty()) {
       folding.run();
     }

@@ -7,6 +7,7 @@ import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -66,6 +67,44 @@ class RunSlabsTest {
     rig.checkpoint();
     search(rig, 3);
     assertTrue(rig.counters.get(POOL) > 0);
+    assertEquals(0, storedPartsSearched(rig));
+    for (int tick = 0; tick < 300; tick++) {
+      rig.stores.tick();
+    }
+    assertEquals(0, rig.counters.get(POOL));
+    search(rig, 1);
+  }
+
+  @Test
+  void sideRunsGetSlabsBeforeAnyQueryAndKeepThem() {
+    Rig rig = inRuns(Feed.Kind.LIVE, 0, 64 << 20);
+    for (long now = 100_000; now < 160_000; now += 1_000) {
+      long from = now;
+      rig.add(
+          IntStream.range(0, 500)
+              .mapToObj(i ->
+                  new Reading(
+                      "car" + i,
+                      from + 2L * i - (i % 50 == 25 ? 40_000 : 0),
+                      rig.random.nextInt(1 << 20),
+                      rig.random.nextInt(1 << 20),
+                      i))
+              .toList());
+      rig.store.foldTail();
+      rig.settle();
+      if (now % 10_000 == 9_000) {
+        rig.checkpoint();
+      }
+    }
+    for (int tick = 0; tick < 600; tick++) {
+      rig.stores.tick();
+      rig.settle();
+    }
+    assertTrue(rig.counters.get(BUILT) > 0);
+    assertEquals(0, storedPartsSearched(rig));
+  }
+
+  private static long storedPartsSearched(Rig rig) {
     var box = new Box(1_000, 900_000, 1_000, 900_000, 12_345, 87_654);
     long[] stored = {0};
     Work.counting(
@@ -73,12 +112,7 @@ class RunSlabsTest {
         () ->
             BruteForce.verifyBuckets(
                 rig.store.current(), List.copyOf(rig.held), Box.ALL, Buckets.of(box)));
-    assertEquals(0, stored[0]);
-    for (int tick = 0; tick < 300; tick++) {
-      rig.stores.tick();
-    }
-    assertEquals(0, rig.counters.get(POOL));
-    search(rig, 1);
+    return stored[0];
   }
 
   @Test
