@@ -28,11 +28,6 @@ public interface QueryLoops {
    */
   boolean runBriefly(Runnable part);
 
-  /** Whether searches now wait for a core. */
-  boolean isCrowded();
-
-  /** Whether the caller is a loop that gets more from its sockets than it can parse in time. */
-  default boolean isSwamped() {
-    return false;
-  }
+  /** The waits of these loops' tasks and searches are counted here. */
+  CoreLoad load();
 }

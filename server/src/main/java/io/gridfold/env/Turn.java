@@ -46,21 +46,6 @@ public final class Turn {
     }
   }
 
-  /** Runs work that does not give way while it is urgent. */
-  public static void runUrgentWhile(BooleanSupplier urgent, Runnable work) {
-    Runnable outer = RULE.get();
-    RULE.set(() -> {
-      if (!urgent.getAsBoolean()) {
-        outer.run();
-      }
-    });
-    try {
-      work.run();
-    } finally {
-      RULE.set(outer);
-    }
-  }
-
   /** For the scheduler: says what {@link #giveWay} does on the calling thread. */
   public static void follow(Runnable rule) {
     RULE.set(rule);

@@ -71,6 +71,7 @@ final class FlowQueue {
   private final Flow flow;
   private final WriteMemory.Share memory;
   private final Credit credit;
+  private final FlowPace pace;
 
   /** How far behind its cuts the flow may put a tile. Less urgent flows back off first. */
   private final long lagNanos;
@@ -94,6 +95,7 @@ final class FlowQueue {
     lagNanos = tuning.behindNanos() / 4 * (flow.isLive() ? 3 : 2);
     long leastBytes = (flow.isLive() ? 2L : 1L) * tuning.pageBytes();
     credit = new Credit(leastBytes, lagNanos, context.nowNanos());
+    pace = new FlowPace(tuning.pageBytes(), lagNanos, context.nowNanos());
     committedAtNanos = context.nowNanos();
   }
 
@@ -126,12 +128,13 @@ final class FlowQueue {
 
   /** Whether it is the tiles that keep batches waiting, as they would at any other writer. */
   boolean awaitsTiles() {
-    return !waiting.isEmpty() && !debts.isEmpty() && debts.element().cut > 0;
+    return !waiting.isEmpty()
+        && ((!debts.isEmpty() && debts.element().cut > 0) || !pace.allowsMore(context.nowNanos()));
   }
 
   /** The next batch, if there is credit for it. */
   @Nullable Waiting next() {
-    if (waiting.isEmpty()) {
+    if (waiting.isEmpty() || !pace.allowsMore(context.nowNanos())) {
       return null;
     }
     // A busy node's live batches are large, and one too many at each writer makes the tiles late.
@@ -148,6 +151,7 @@ final class FlowQueue {
     debts.add(debt);
     committedAtNanos = uncommitted++ == 0 ? debt.sinceNanos : committedAtNanos;
     credit.spend(debt.bytes);
+    pace.spend(debt.bytes, context.nowNanos());
     return debt;
   }
 
@@ -193,13 +197,9 @@ final class FlowQueue {
   void settle(TileProgress progress) {
     while (debts.peek() instanceof Debt debt
         && debt.cut > 0
-        && progress.hasApplied(
-            debt.tiles,
-            debt.cut,
-            context.nowNanos() - debt.cutAtNanos,
-            flow.urgency(),
-            isOverloaded())) {
+        && progress.hasApplied(debt.tiles, debt.cut, flow.urgency(), isOverloaded())) {
       debts.remove();
+      pace.adjust(progress.slows(debt.tiles, flow.urgency(), isOverloaded()), context.nowNanos());
       credit.earn(debt.bytes, context.nowNanos() - debt.sinceNanos, context.nowNanos());
     }
   }

@@ -85,12 +85,9 @@ public sealed interface IntakeMessage extends Message {
    * Answers {@link AskProgress}.
    *
    * @param cuts for each tile, the cut through which it is applied, or one of the constants
-   * @param roomFor the writes whose credit it gives back
-   * @param holdNanos how long after their commit it does so at the soonest
    * @param level whether it keeps up, with room to spare
    */
-  record Progress(
-      AskProgress ask, long[] cuts, List<Flow.Urgency> roomFor, long holdNanos, boolean level)
+  record Progress(AskProgress ask, long[] cuts, WriteBudget budget, boolean level)
       implements IntakeMessage {
     /** The tile is not here yet. */
     public static final long ABSENT = -1;

@@ -93,6 +93,6 @@ public final class ProgressRelay {
         ask.tiles().stream()
             .mapToLong(tile -> all.cuts()[Collections.binarySearch(all.ask().tiles(), tile)])
             .toArray();
-    return new Progress(ask, cuts, all.roomFor(), all.holdNanos(), all.level());
+    return new Progress(ask, cuts, all.budget(), all.level());
   }
 }

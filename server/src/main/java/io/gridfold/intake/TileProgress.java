@@ -13,12 +13,10 @@ import io.gridfold.ledger.TileSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class TileProgress {
   private static final long LEAVE_BEHIND_NANOS = Tuning.SECONDS;
 
-  /** History earns its credit this often, however many queries there are. */
-  private static final long TRICKLE_NANOS = 500 * Tuning.MILLIS;
-
   private static final int RELAYED_ASKS = 4;
 
   private static final class Holder {
@@ -47,8 +42,7 @@ final class TileProgress {
     /** Since when it has been asked in vain. */
     @Nullable Long silentSinceNanos;
 
-    long holdNanos;
-    long historyAtNanos;
+    WriteBudget budget = new WriteBudget(0, 0, 0);
     boolean leftBehind;
     int unanswered;
 
@@ -125,13 +119,7 @@ final class TileProgress {
     holder.unanswered = 0;
     holder.silentSinceNanos = null;
     unansweredSinceNanos = isRemote(from) ? null : unansweredSinceNanos;
-    holder.holdNanos = progress.holdNanos();
-    Set<Urgency> served = EnumSet.noneOf(Urgency.class);
-    served.addAll(progress.roomFor());
-    if (served.contains(Urgency.LATE) && Math.abs(now - holder.historyAtNanos) > TRICKLE_NANOS) {
-      served.add(Urgency.HISTORY);
-    }
-    holder.historyAtNanos = served.contains(Urgency.HISTORY) ? now : holder.historyAtNanos;
+    holder.budget = progress.budget();
     List<Integer> tiles = progress.ask().tiles();
     for (int i = 0; i < tiles.size(); i++) {
       long cut = progress.cuts()[i];
@@ -141,7 +129,11 @@ final class TileProgress {
       } else {
         holder.excuses.remove(tiles.get(i));
         var known = holder.cuts.computeIfAbsent(tiles.get(i), _ -> new EnumMap<>(Urgency.class));
-        served.forEach(urgency -> known.merge(urgency, cut, Math::max));
+        for (Urgency urgency : Urgency.values()) {
+          if (holder.budget.hasRoomFor(urgency)) {
+            known.merge(urgency, cut, Math::max);
+          }
+        }
       }
     }
     boolean prompt = now - progress.ask().atNanos() < context.tuning().behindNanos() * 2 / 3;
@@ -158,16 +150,14 @@ final class TileProgress {
     return context.map().failApart(node, context.self());
   }
 
-  /**
-   * Whether all these tiles have applied a cut of some age, and have room for more of this urgency.
-   */
-  boolean hasApplied(TileSet tiles, long cut, long ageNanos, Urgency urgency, boolean overloaded) {
+  /** Whether all these tiles have applied a cut, and have room for more of this urgency. */
+  boolean hasApplied(TileSet tiles, long cut, Urgency urgency, boolean overloaded) {
     var ids = new BitSet();
     tiles.addTo(ids);
     var lacking = new ArrayList<Holder>();
     for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
       if (serving(id) instanceof Tile tile
-          && (!hasMajority(tile, cut, ageNanos, urgency, lacking)
+          && (!hasMajority(tile, cut, urgency, lacking)
               || (urgency != Urgency.LIVE && awaitsCopy(id)))) {
         return false;
       }
@@ -180,8 +170,7 @@ final class TileProgress {
    * Replicas that are down, or have yet to get the tile, have no say. Nor have those that are
    * catching up after a start, unless all are.
    */
-  private boolean hasMajority(
-      Tile tile, long cut, long ageNanos, Urgency urgency, List<Holder> lacking) {
+  private boolean hasMajority(Tile tile, long cut, Urgency urgency, List<Holder> lacking) {
     var applied = new ArrayList<NodeId>(tile.replicas().size());
     int behind = 0;
     int catchingUp = 0;
@@ -190,9 +179,6 @@ final class TileProgress {
       long excuse = holder.excuses.getOrDefault(tile.id(), 0L);
       if (!context.map().isUp(node) || excuse == Progress.ABSENT || excuse == Progress.TOPPING_UP) {
         continue;
-      }
-      if (ageNanos < holder.holdNanos) {
-        return false;
       }
       if (holder.cuts.getOrDefault(tile.id(), Map.of()).getOrDefault(urgency, 0L) >= cut) {
         applied.add(node);
@@ -206,6 +192,28 @@ final class TileProgress {
         || context.map().isMajority(applied, tile.replicas());
   }
 
+  /** Whether a replica of one of these tiles wants such writes to come more slowly. */
+  boolean slows(TileSet tiles, Urgency urgency, boolean overloaded) {
+    var ids = new BitSet();
+    tiles.addTo(ids);
+    for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
+      for (NodeId node : serving(id) instanceof Tile tile ? tile.replicas() : List.<NodeId>of()) {
+        if (holders.get(node) instanceof Holder holder
+            && holder.budget.slows(urgency, overloaded, context.tuning())
+            && !isSilent(holder)
+            && context.map().isUp(node)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isSilent(Holder holder) {
+    return holder.silentSinceNanos instanceof Long since
+        && context.nowNanos() - since > LEAVE_BEHIND_NANOS;
+  }
+
   /** Whether some holder of the tile is fetching the last files of a copy. */
   boolean awaitsCopy(int id) {
     return serving(id) instanceof Tile tile
@@ -213,8 +221,7 @@ final class TileProgress {
             .anyMatch(node ->
                 holders.get(node) instanceof Holder holder
                     && holder.excuses.getOrDefault(tile.id(), 0L) == Progress.TOPPING_UP
-                    && !(holder.silentSinceNanos instanceof Long since
-                        && context.nowNanos() - since > LEAVE_BEHIND_NANOS));
+                    && !isSilent(holder));
   }
 
   private boolean isAwaited(Holder holder, long cut) {

@@ -224,7 +224,7 @@ public final class Freshness {
 
   private long gapNanos() {
     long nanos = Math.clamp(view.map().nodes().size() * 400_000L - 800_000, 0, 10 * Tuning.MILLIS);
-    return queryLoops.isCrowded() ? Math.max(nanos, CROWDED_GAP_NANOS) : nanos;
+    return queryLoops.load().isCrowded() ? Math.max(nanos, CROWDED_GAP_NANOS) : nanos;
   }
 
   private void enqueue(boolean relayed, Runnable onBegin, LongConsumer then) {

@@ -159,8 +159,7 @@ final class NodeService implements Service {
 
   @Override
   public boolean isFullOfWrites(String dataset) {
-    return running instanceof RunningNode node
-        && (node.roles.writes.isFull(dataset) || env.queryLoops().isSwamped());
+    return running instanceof RunningNode node && node.roles.writes.isFull(dataset);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.gridfold.runtime;
 
+import io.gridfold.env.CoreLoad;
 import io.gridfold.env.QueryLoops;
 import io.gridfold.env.Turn;
 import io.netty.channel.EventLoopGroup;
@@ -65,7 +66,7 @@ final class ClientLoops implements QueryLoops {
 
   @Override
   public Executor loop(int index) {
-    return task -> loops.get(index).execute(Fatal.guard(task));
+    return task -> loops.get(index).execute(Fatal.guard(searches.timed(task)));
   }
 
   @Override
@@ -85,13 +86,8 @@ final class ClientLoops implements QueryLoops {
   }
 
   @Override
-  public boolean isCrowded() {
-    return searches.isCrowded();
-  }
-
-  @Override
-  public boolean isSwamped() {
-    return own.get() instanceof ClientLoop loop && loop.turns.isSwamped();
+  public CoreLoad load() {
+    return searches.load();
   }
 
   private final class ClientLoop extends SingleThreadIoEventLoop {

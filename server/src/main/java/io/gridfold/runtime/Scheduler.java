@@ -32,11 +32,6 @@ public final class Scheduler {
           };
       return new Pool(name, threads, onStart, meters);
     }
-
-    @Override
-    public long oldestNanos(Pool pool) {
-      return pool.oldestNanos();
-    }
   }
 
   /**

@@ -3,6 +3,7 @@ package io.gridfold.runtime;
 import static io.gridfold.env.QueryLoops.BRIEF_NANOS;
 import static io.gridfold.env.Tuning.MILLIS;
 
+import io.gridfold.env.CoreLoad;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -21,13 +22,7 @@ public final class SearchQueues {
   /** A turn's replies are printed and sent together, while that code is in the cache. */
   private static final long TURN_NANOS = MILLIS;
 
-  /** A search that has waited this long makes the node crowded for a while. */
-  private static final long CROWDED_NANOS = 2 * MILLIS;
-
-  private static final long CROWDED_FOR_NANOS = 10 * MILLIS;
-
-  /** A loop that spends longer on its sockets, twice in a row, is swamped. */
-  private static final long LONG_NANOS = 250 * MILLIS;
+  private static final long LONGEST_TURN_NANOS = 50 * MILLIS;
 
   private record Search(Runnable work, long queuedAtNanos) {}
 
@@ -35,13 +30,13 @@ public final class SearchQueues {
   private final LongSupplier cpuClock;
   private final List<Turns> loops;
   private final AtomicInteger turn = new AtomicInteger();
-  private volatile long crowdedUntilNanos;
+  private final CoreLoad load;
 
   /** The CPU clock is that of the calling thread. */
   public SearchQueues(int count, LongSupplier clock, LongSupplier cpuClock) {
     this.clock = clock;
     this.cpuClock = cpuClock;
-    crowdedUntilNanos = clock.getAsLong();
+    load = new CoreLoad(count, clock, cpuClock);
     loops = Stream.generate(Turns::new).limit(count).toList();
   }
 
@@ -54,8 +49,17 @@ public final class SearchQueues {
     return Math.floorMod(turn.getAndIncrement(), loops.size());
   }
 
-  public boolean isCrowded() {
-    return clock.getAsLong() - crowdedUntilNanos < 0;
+  public CoreLoad load() {
+    return load;
+  }
+
+  /** Makes a task that is about to be handed to a loop count its wait. */
+  public Runnable timed(Runnable task) {
+    long readyAtNanos = clock.getAsLong();
+    return () -> {
+      load.onBegin(readyAtNanos, clock.getAsLong());
+      task.run();
+    };
   }
 
   /** While this holds, a loop looks at its sockets without sleeping. */
@@ -93,7 +97,7 @@ public final class SearchQueues {
     }
 
     public void beginSearches() {
-      untilNanos = clock.getAsLong() + Math.clamp(socketsNanos, TURN_NANOS, LONG_NANOS / 5);
+      untilNanos = clock.getAsLong() + Math.clamp(socketsNanos, TURN_NANOS, LONGEST_TURN_NANOS);
     }
 
     /** The search to run now, or null if the turn is over. */
@@ -102,9 +106,7 @@ public final class SearchQueues {
       if (now - untilNanos >= 0 || !(take() instanceof Search search)) {
         return null;
       }
-      if (now - search.queuedAtNanos > CROWDED_NANOS) {
-        crowdedUntilNanos = now + CROWDED_FOR_NANOS;
-      }
+      load.onBegin(search.queuedAtNanos, now);
       startedAtNanos = now;
       checkedAtNanos = now;
       cpuMarkNanos = 0;
@@ -124,12 +126,6 @@ public final class SearchQueues {
 
     boolean isPolling() {
       return polling;
-    }
-
-    public boolean isSwamped() {
-      return polling
-          && socketsNanos > LONG_NANOS
-          && clock.getAsLong() - socketsAtNanos > LONG_NANOS;
     }
 
     private @Nullable Search take() {

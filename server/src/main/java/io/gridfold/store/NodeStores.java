@@ -12,7 +12,6 @@ import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.Meters;
-import io.gridfold.env.Turn;
 import io.gridfold.hot.HotMemory;
 import io.gridfold.piece.PieceMemory;
 import io.gridfold.reading.Box;
@@ -71,7 +70,6 @@ final class NodeStores implements Stores {
   private final Set<Job> paused = new LinkedHashSet<>();
 
   private boolean pausing;
-  private volatile boolean hurrying;
 
   /** The present, as the data shows it. */
   private final AtomicLong newestMillis = new AtomicLong();
@@ -97,9 +95,7 @@ final class NodeStores implements Stores {
     filters = new Filters(settings.bytesFor(HeapShare.FILTERS));
     totalsCache =
         new TotalsCache(
-            settings.bytesFor(HeapShare.REMEMBERED_TOTALS),
-            settings.leafRows(),
-            task -> background.execute(hurriable(task)));
+            settings.bytesFor(HeapShare.REMEMBERED_TOTALS), settings.leafRows(), background);
     repeatedRows =
         meters.counter("gridfold_store_repeated_rows_total", "Rows dropped as already held");
     builtRows =
@@ -211,16 +207,12 @@ final class NodeStores implements Stores {
    * now. If not, the job is woken when it may have.
    */
   boolean withRoomFor(long weight, Job job, Runnable task) {
-    return merging.within(Math.min(weight, settings.segmentRows()), job, hurriable(task));
+    return merging.within(Math.min(weight, settings.segmentRows()), job, task);
   }
 
   /** The same for a checkpoint, which goes before those. The job must ask until it has run. */
   boolean withRoomToSeal(long weight, Job job, Runnable task) {
-    return merging.withinFirst(Math.min(weight, settings.segmentRows()), job, hurriable(task));
-  }
-
-  private Runnable hurriable(Runnable build) {
-    return () -> Turn.runUrgentWhile(() -> hurrying, build);
+    return merging.withinFirst(Math.min(weight, settings.segmentRows()), job, task);
   }
 
   @Override
@@ -260,11 +252,6 @@ final class NodeStores implements Stores {
   @Override
   public boolean needsCheckpoint() {
     return hotMemory.needsCheckpoint();
-  }
-
-  @Override
-  public void hurryBuilds(boolean hurry) {
-    hurrying = hurry;
   }
 
   @Override

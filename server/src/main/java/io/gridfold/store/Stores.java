@@ -15,7 +15,12 @@ public interface Stores {
   /** The stores of a node, on its disk and its background executor. */
   static Stores of(Env env, StoreSettings settings) {
     return new NodeStores(
-        env.disk(), env.folding(), env.background(), env.loop()::nanoTime, env.meters(), settings);
+        env.disk(),
+        env.queryLoops().load().asFeed(env.folding()),
+        env.background(),
+        env.loop()::nanoTime,
+        env.meters(),
+        settings);
   }
 
   /** An empty store at cut 0. Whatever the folder held is deleted. */
@@ -58,11 +63,6 @@ public interface Stores {
 
   /** Whether a seal or a compaction is under way that keeps a core busy for a while. */
   boolean isBuildingMuch();
-
-  /**
-   * While unsealed rows are short of memory, the feed waits for builds, so they do not give way.
-   */
-  void hurryBuilds(boolean hurry);
 
   /**
    * How much of the unsealed rows' share of the heap the hot indexes take, whose rows need no

@@ -44,7 +44,7 @@ final class Bundler {
     bundleBytes = 0;
     env.loop()
         .offload(
-            env.foreground(),
+            env.queryLoops().load().asFeed(env.foreground()),
             () -> works.stream().map(Supplier::get).toList(),
             results -> results.forEach(Runnable::run));
   }

@@ -1,5 +1,6 @@
 package io.gridfold.tile;
 
+import io.gridfold.env.CoreLoad.Backlogs;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.HeapShare;
@@ -112,6 +113,10 @@ final class Checkpointer {
     return backlogged ? 0 : usualFill();
   }
 
+  private double unfoldedFill() {
+    return 2.0 * BYTES_AN_UNFOLDED_ROW * unfoldedRows / shareBytes();
+  }
+
   private double usualFill() {
     long whole = context.tuning().bytesFor(HeapShare.UNSEALED_ROWS);
     return Math.max(
@@ -157,6 +162,7 @@ final class Checkpointer {
     var dirty = new ArrayList<Dirty>();
     memoryBytes = 0;
     unfoldedRows = 0;
+    long oldestNanos = 0;
     for (Replica replica : tiles.awake()) {
       if (replica.follower instanceof Follower adding) {
         onAdding(adding);
@@ -166,8 +172,10 @@ final class Checkpointer {
         long bytes = size.memoryBytes();
         unfoldedRows += size.unfoldedRows();
         memoryBytes += bytes;
+        var one = new Dirty(replica, size, follower.dirtyNanos());
+        oldestNanos = Math.max(oldestNanos, one.ageNanos());
         if (!running.contains(replica.id())) {
-          dirty.add(new Dirty(replica, size, follower.dirtyNanos()));
+          dirty.add(one);
         }
       }
     }
@@ -175,7 +183,15 @@ final class Checkpointer {
     borrowedBytes =
         Math.min(stores.borrowedBytes(), context.tuning().bytesFor(HeapShare.UNSEALED_ROWS) / 2);
     backlogged &= foldingPaused || usualFill() > EASY_FILL;
-    stores.hurryBuilds(memoryBytes > (shareBytes() - borrowedBytes) / 5 * 3);
+    double due =
+        Math.max(
+            2.0 * memoryBytes / (shareBytes() - borrowedBytes),
+            (double) oldestNanos / context.tuning().checkpointNanos());
+    context
+        .env()
+        .queryLoops()
+        .load()
+        .setBacklogs(new Backlogs(unfoldedFill(), Math.clamp(due - 1, 0, 1)));
     if (dirty.isEmpty() || running.size() >= AT_ONCE || !mayWrite()) {
       return;
     }

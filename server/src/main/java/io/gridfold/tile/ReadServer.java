@@ -70,11 +70,6 @@ public final class ReadServer {
     }
   }
 
-  /** Whether small queries wait for a core. */
-  public boolean isCrowded() {
-    return context.env().queryLoops().isCrowded();
-  }
-
   public Aggregator aggregator() {
     return aggregator;
   }

@@ -57,7 +57,6 @@ final class Replica {
 
   int attempts;
   long retryAtNanos;
-  private long countedQueryNanos;
 
   Replica(Tile tile, long nowNanos) {
     this.tile = tile;
@@ -71,13 +70,6 @@ final class Replica {
     var stray = new Replica(new Tile(shape, Tile.Stage.PLANNED, 0, 0, List.of(), List.of()), 0);
     stray.retired = true;
     return stray;
-  }
-
-  /** The time that its queries have taken since the last call. */
-  long newQueryNanos() {
-    long before = countedQueryNanos;
-    countedQueryNanos = queryNanos.get();
-    return countedQueryNanos - before;
   }
 
   void releaseMapped() {

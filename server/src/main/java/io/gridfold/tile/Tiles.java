@@ -64,7 +64,6 @@ public final class Tiles {
   private final LongConsumer damageCounter;
   private final LongConsumer awakeGauge;
   private final SliceInbox inbox;
-  private final FeedPace pace;
   private long seenCut;
   private long seenMapCut;
   private long rankedAt;
@@ -88,7 +87,6 @@ public final class Tiles {
         context.gauge(
             "gridfold_awake_tiles",
             "Tile replicas that are written, read, moved or looked at just now.");
-    pace = new FeedPace(context);
     inbox = new SliceInbox(context, this, puller, memory);
     damageCounter =
         context.counter("gridfold_damaged_tiles_total", "Tile replicas that were found damaged.");
@@ -97,10 +95,7 @@ public final class Tiles {
     host =
         new Follower.Host(
             checkpointer::hasRoom,
-            follower -> {
-              checkpointer.onAdding(follower);
-              pace.onAdding(follower.addingBytes());
-            },
+            checkpointer::onAdding,
             new Bundler(context.env()),
             new BacklogRoom(context),
             this::onApplied,
@@ -114,10 +109,6 @@ public final class Tiles {
 
   public SliceInbox inbox() {
     return inbox;
-  }
-
-  FeedPace pace() {
-    return pace;
   }
 
   Checkpointer checkpointer() {
@@ -530,13 +521,5 @@ public final class Tiles {
         awake.stream().map(replica -> replica.follower).filter(Objects::nonNull).toList();
     followers.forEach(Follower::tick);
     inbox.recount(followers);
-    pace.tick(
-        awake.stream().mapToLong(Replica::newQueryNanos).sum(),
-        followers.stream()
-            .filter(Follower::hasCaughtUp)
-            .mapToLong(Follower::behindNanos)
-            .max()
-            .orElse(0),
-        checkpointer.fill());
   }
 }

@@ -140,7 +140,6 @@ class SchedulerTest {
     while (worker.join().getState() != Thread.State.TIMED_WAITING) {
       Thread.sleep(1);
     }
-    assertTrue(pool.oldestNanos() > 0);
     crowded.set(false);
     assertEquals("resumed", done.join());
   }

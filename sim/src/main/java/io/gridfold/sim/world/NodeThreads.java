@@ -69,7 +69,7 @@ public final class NodeThreads {
 
   /** Has a client loop read a request. The task is given that loop, for the reply. */
   public void onRequest(Consumer<Executor> read) {
-    loops.onSocket(index -> read.accept(loops.loop(index)));
+    loops.onSocket(read);
   }
 
   public void putCompilerLast() {
@@ -168,11 +168,6 @@ public final class NodeThreads {
     @Override
     public SimPool start(String name, int threads, int nice, @Nullable CoreShare share) {
       return new SimPool(NodeThreads.this, threads, nice, share);
-    }
-
-    @Override
-    public long oldestNanos(SimPool pool) {
-      return pool.oldestNanos();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.gridfold.sim.world;
 
+import io.gridfold.env.CoreLoad;
 import io.gridfold.env.QueryLoops;
 import io.gridfold.env.Turn;
 import io.gridfold.runtime.SearchQueues;
@@ -8,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +24,18 @@ final class SimClientLoops implements QueryLoops {
 
   SimClientLoops(NodeThreads threads, int count) {
     this.threads = threads;
-    searches = new SearchQueues(count, threads.process::nanoTime, () -> own().thread.cpuNanos());
+    searches =
+        new SearchQueues(
+            count,
+            threads.process::nanoTime,
+            () -> Objects.requireNonNull(threads.running).cpuNanos());
     loops = IntStream.range(0, count).mapToObj(ClientLoop::new).toList();
   }
 
-  /** Has the next loop in turn read a request, and tells the task which loop that is. */
-  void onSocket(IntConsumer read) {
+  /** Has the next loop in turn read a request, and gives the task that loop. */
+  void onSocket(Consumer<Executor> read) {
     ClientLoop loop = loops.get(connections++ % loops.size());
-    loop.sockets.add(() -> read.accept(loop.index));
+    loop.sockets.add(() -> read.accept(loop));
     loop.wake();
   }
 
@@ -50,7 +56,7 @@ final class SimClientLoops implements QueryLoops {
 
   @Override
   public Executor loop(int index) {
-    return loops.get(index);
+    return task -> threads.emit(() -> loops.get(index).add(searches.timed(task)));
   }
 
   @Override
@@ -68,13 +74,8 @@ final class SimClientLoops implements QueryLoops {
   }
 
   @Override
-  public boolean isCrowded() {
-    return searches.isCrowded();
-  }
-
-  @Override
-  public boolean isSwamped() {
-    return own != null && own.turns.isSwamped();
+  public CoreLoad load() {
+    return searches.load();
   }
 
   private ClientLoop own() {
@@ -97,10 +98,12 @@ final class SimClientLoops implements QueryLoops {
 
     @Override
     public void execute(Runnable task) {
-      threads.emit(() -> {
-        tasks.add(task);
-        wake();
-      });
+      threads.emit(() -> add(task));
+    }
+
+    void add(Runnable task) {
+      tasks.add(task);
+      wake();
     }
 
     void wake() {

@@ -1,5 +1,6 @@
 package io.gridfold.sim.world;
 
+import io.gridfold.env.CoreLoad;
 import io.gridfold.env.QueryLoops;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -17,11 +18,13 @@ final class SimQueryLoops implements QueryLoops {
   private final SimProcess process;
   private final List<SimLoop> loops;
   private final ArrayDeque<Runnable> searches = new ArrayDeque<>();
+  private final CoreLoad load;
   private int busy;
 
   SimQueryLoops(SimProcess process) {
     this.process = process;
     loops = List.of(new SimLoop(process), new SimLoop(process));
+    load = new CoreLoad(loops.size(), process::nanoTime, () -> 0);
   }
 
   @Override
@@ -42,7 +45,11 @@ final class SimQueryLoops implements QueryLoops {
 
   @Override
   public void queue(Runnable search) {
-    searches.add(search);
+    long readyAtNanos = process.nanoTime();
+    searches.add(() -> {
+      load.onBegin(readyAtNanos, process.nanoTime());
+      search.run();
+    });
     if (busy < loops.size()) {
       busy++;
       searchAfter(process.delayNanos(USUAL_WAIT_NANOS, process.host.stallNanos / 10));
@@ -70,7 +77,7 @@ final class SimQueryLoops implements QueryLoops {
   }
 
   @Override
-  public boolean isCrowded() {
-    return searches.size() > 2 * loops.size();
+  public CoreLoad load() {
+    return load;
   }
 }

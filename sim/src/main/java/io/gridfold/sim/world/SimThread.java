@@ -2,7 +2,6 @@ package io.gridfold.sim.world;
 
 import static io.gridfold.env.Tuning.MILLIS;
 
-import io.gridfold.env.Turn;
 import io.gridfold.env.Work;
 import io.gridfold.runtime.CoreShare;
 import java.util.ArrayDeque;
@@ -21,7 +20,7 @@ final class SimThread {
   /** A thread under a share looks at it after so much CPU time. */
   private static final long SLICE_NANOS = 2 * MILLIS;
 
-  /** A stepped task is asked whether it still gives way, and is priced anew, after so much. */
+  /** A stepped task is priced anew after so much. */
   private static final long STRIDE_NANOS = 50 * MILLIS;
 
   private sealed interface Step {}
@@ -39,7 +38,6 @@ final class SimThread {
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
   private @Nullable Coroutine coroutine;
   private Runnable onDone = () -> {};
-  private boolean givesWay = true;
   private long cpuNanos;
 
   SimThread(NodeThreads threads, int nice, @Nullable CoreShare share) {
@@ -59,10 +57,7 @@ final class SimThread {
     onDone = then;
     Coroutine own = coroutine == null ? threads.newCoroutine() : coroutine;
     coroutine = own;
-    own.load(() -> {
-      Turn.follow(() -> givesWay = true);
-      Work.counting((work, units) -> payInStrides(own, work, units), task);
-    });
+    own.load(() -> Work.counting((work, units) -> payInStrides(own, work, units), task));
     enter(own::resume);
   }
 
@@ -102,8 +97,6 @@ final class SimThread {
     for (long left = units; left > 0; left -= stride) {
       onWork(work, Math.min(stride, left));
       if (process.taskNanos >= SLICE_NANOS) {
-        givesWay = false;
-        Turn.giveWay();
         own.suspend();
       }
     }
@@ -138,7 +131,7 @@ final class SimThread {
   }
 
   private void compute(long nanos) {
-    if (!(share instanceof CoreShare own) || !givesWay) {
+    if (!(share instanceof CoreShare own)) {
       threads.compute(nice, nanos, this::goOn);
       return;
     }

@@ -5,8 +5,8 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.env.CoreLoad.Backlogs;
 import io.gridfold.env.Env;
-import io.gridfold.env.Turn;
 import io.gridfold.env.Work;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,20 +46,15 @@ class HardwareTest {
   }
 
   @Test
-  void aBuildGivesWayToWaitingSearchesUnlessItIsUrgent() {
+  void aBuildGivesWayToWaitingSearchesUnlessItIsOverdue() {
     Env env = start("a");
     for (int i = 0; i < 20_000; i++) {
       env.queryLoops().queue(() -> spend(1));
     }
-    env.background()
-        .execute(() ->
-            Turn.runUrgentWhile(
-                () -> true,
-                () -> {
-                  spend(100);
-                  endedMillis.add(world.nowNanos() / MILLIS);
-                }));
+    env.queryLoops().load().setBacklogs(new Backlogs(0, 1));
+    work(env, env.background(), 100);
     world.runFor(SECONDS);
+    env.queryLoops().load().setBacklogs(new Backlogs(0, 0));
     work(env, env.background(), 100);
     world.runFor(5 * SECONDS);
     assertEquals(150.0, (double) endedMillis.getFirst(), 3);

@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Tiles could add any number of rows, but the feed and the queries share the cores. */
-class FeedPaceTest {
+class WriteBudgetTest {
   /** Beside so many rows, 2,000 queries a second take all that is left of the cores. */
   private static final int LIMIT_ROWS_PER_SECOND = 10_000;
 
@@ -28,6 +28,7 @@ class FeedPaceTest {
     scene.write(scene.rig.anyNode(), scene.newReadings(1));
     scene.world.setSearchCost((_, _) -> searchNanos);
     var feed = new Feed(scene.rig, "d", scene.nodes(), 2 * LIMIT_ROWS_PER_SECOND, 0);
+    chargeFor(feed, 0);
     askBeside(feed, 4);
     feed.startCounting();
     queryMillis.clear();
@@ -43,6 +44,7 @@ class FeedPaceTest {
   void aFloodOfQueriesLeavesTheFeedItsUsualRate() {
     scene.write(scene.rig.anyNode(), scene.newReadings(1));
     var feed = new Feed(scene.rig, "d", scene.nodes(), LIMIT_ROWS_PER_SECOND, 0);
+    chargeFor(feed, 0);
     scene.world.runFor(20 * SECONDS);
     feed.startCounting();
     SlowSearches.start(scene.world, Integer.MAX_VALUE, 4 * MILLIS);
@@ -50,6 +52,14 @@ class FeedPaceTest {
     assertTrue(queryMillis.contains(Long.MAX_VALUE), "no query was refused");
     assertEquals(0, feed.refused(), feed::toString);
     assertTrue(feed.millis(0.99) <= 100, feed::toString);
+  }
+
+  /** At the limit, rows take two thirds of two cores, and two fifths of that to apply and fold. */
+  private void chargeFor(Feed feed, long chargedRows) {
+    long rows = feed.acknowledgedRows();
+    long nanos = Math.max(0, rows - chargedRows) * 2 * SECONDS * 4 / 15 / LIMIT_ROWS_PER_SECOND;
+    scene.nodes().forEach(node -> node.load().chargeFeed(nanos));
+    scene.world.after(10 * MILLIS, () -> chargeFor(feed, rows));
   }
 
   /** A search takes a millisecond of whatever the last half second's rows have left. */

@@ -1,0 +1,91 @@
+package io.gridfold.env;
+
+import static io.gridfold.env.Tuning.MILLIS;
+
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/**
+ * What a node measures of its cores: how long small queries wait for one, how much of them the feed
+ * takes, and how far other work is behind. All work that gives way to queries goes by this one
+ * wait. Any thread may call, and a race costs one sample.
+ */
+public final class CoreLoad {
+  private static final long CROWDED_NANOS = 2 * MILLIS;
+
+  /** A longer wait is a stall, and says no more of the load. */
+  private static final long LONGEST_NANOS = 100 * MILLIS;
+
+  /** A wait fades away in so many times its own length, which bridges the gap to the next. */
+  private static final int FADING = 4;
+
+  private static final long FEED_SPAN_NANOS = 250 * MILLIS;
+
+  /** How far folding and building are behind, from 0 to about 1, where writes must stop. */
+  public record Backlogs(double folding, double building) {}
+
+  private final int cores;
+  private final LongSupplier clock;
+  private final LongSupplier cpuClock;
+  private final FadingMean feedCores = new FadingMean(FEED_SPAN_NANOS);
+  private long chargedAtNanos;
+  private volatile long fadedAtNanos;
+  private volatile Backlogs backlogs = new Backlogs(0, 0);
+
+  /** The CPU clock is that of the calling thread. */
+  public CoreLoad(int cores, LongSupplier clock, LongSupplier cpuClock) {
+    this.cores = cores;
+    this.clock = clock;
+    this.cpuClock = cpuClock;
+    fadedAtNanos = clock.getAsLong();
+    chargedAtNanos = fadedAtNanos;
+  }
+
+  /** Notes that a step of a small query, which was ready to run at one time, began at another. */
+  public void onBegin(long readyAtNanos, long nowNanos) {
+    long atNanos = nowNanos + FADING * Math.min(nowNanos - readyAtNanos, LONGEST_NANOS);
+    if (atNanos - fadedAtNanos > 0) {
+      fadedAtNanos = atNanos;
+    }
+  }
+
+  /** The longest of the recent waits, as far as it has not faded. With no queries it is 0. */
+  public long waitNanos() {
+    return Math.max(0, fadedAtNanos - clock.getAsLong()) / FADING;
+  }
+
+  /** Whether queries wait long enough for work that can pause to do so. */
+  public boolean isCrowded() {
+    return waitNanos() > CROWDED_NANOS;
+  }
+
+  public Backlogs backlogs() {
+    return backlogs;
+  }
+
+  public void setBacklogs(Backlogs measured) {
+    backlogs = measured;
+  }
+
+  /** Runs tasks on a pool, and counts their CPU time as the feed's. */
+  public Executor asFeed(Executor pool) {
+    return task ->
+        pool.execute(() -> {
+          long beforeNanos = cpuClock.getAsLong();
+          task.run();
+          chargeFeed(cpuClock.getAsLong() - beforeNanos);
+        });
+  }
+
+  public synchronized void chargeFeed(long cpuNanos) {
+    long nanos = Math.max(1, clock.getAsLong() - chargedAtNanos);
+    chargedAtNanos += nanos;
+    feedCores.add((double) cpuNanos / (double) nanos, (double) nanos);
+  }
+
+  /** The share of the cores that applying and folding have just taken, and that builds are owed. */
+  public double feedShare() {
+    chargeFeed(0);
+    return feedCores.get() / cores + backlogs.building;
+  }
+}

@@ -1,0 +1,40 @@
+package io.gridfold.intake;
+
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.Flow.Urgency;
+
+/**
+ * What a replica's node can spare for writes, as it tells the streams' writers. Writes may take all
+ * its cores while no query waits for one. While queries do, live writes are held to their share of
+ * the cores, and the others to a trickle.
+ *
+ * @param fill how far folding or sealing has fallen behind. At 1 there is no room for any write
+ * @param waitNanos how long small queries wait for a core
+ * @param feedShare the share of the cores that goes to applying, folding and overdue builds. Those
+ *     are about two fifths of a row's cost. The rest comes in waves, or shares threads with queries
+ */
+public record WriteBudget(double fill, long waitNanos, double feedShare) {
+  /** Beyond this fill, the memory is kept for live writes. */
+  private static final double LIVE_ONLY_FILL = 0.8;
+
+  /** A live feed within this share is not slowed, whatever queries do. */
+  private static final double LIVE_SHARE = 1.0 / 3;
+
+  /** The same for one that is more than the cluster takes, and so is refused in part anyway. */
+  private static final double FLOOD_SHARE = 1.0 / 5;
+
+  /** Whether such writes get their credit back. */
+  public boolean hasRoomFor(Urgency urgency) {
+    return fill < (urgency == Urgency.LIVE ? 1 : LIVE_ONLY_FILL);
+  }
+
+  /** Whether such writes should come more slowly. */
+  boolean slows(Urgency urgency, boolean overloaded, Tuning tuning) {
+    long longNanos = tuning.behindNanos() / 4;
+    return switch (urgency) {
+      case LIVE -> waitNanos > longNanos && feedShare > (overloaded ? FLOOD_SHARE : LIVE_SHARE);
+      case LATE -> waitNanos > longNanos;
+      case HISTORY -> waitNanos > longNanos / 3;
+    };
+  }
+}
