@@ -153,6 +153,12 @@ public final class ShortPath {
       load.releaseAbandoned();
       return;
     }
+    if (load.dropsOldest()) {
+      load.release(false);
+      aggregator.onTurnedAway();
+      question.future().completeExceptionally(QueryGateway.tooManyQueries());
+      return;
+    }
     List<Result> results = aggregator.searchBriefly(pins, question.parts());
     load.release(true);
     var unanswered = new ArrayList<Share>(0);

@@ -59,9 +59,9 @@ class LoadShedderTest {
   }
 
   @Test
-  void threeTimesCapacityIsShedWithinASecond() {
-    offer(500, 2);
-    offer(3_000, 1);
+  void threeTimesCapacityIsPromptSoonAfterItsFirstSecond() {
+    offer(500, 5);
+    offer(3_000, 1.6);
     servedPromptly = 0;
     offer(3_000, 2);
     assertTrue(servedPromptly >= 1_990, servedPromptly + " of the 2,000 that it can serve");
@@ -83,26 +83,25 @@ class LoadShedderTest {
     assertEquals(0, turnedAway);
   }
 
-  /** Its backlog would otherwise grow in the client, where no answer is prompt. */
+  /** Such clients slow themselves down. */
   @Test
-  void aFloodOnFewConnectionsIsShedToo() {
-    costNanos = MILLIS / 10;
-    for (int i = 0; i < 20_000 && turnedAway == 0; i++) {
+  void clientsThatEachAwaitTheirAnswerAreNeverTurnedAway() {
+    for (int i = 0; i < 100_000; i++) {
       passTime(queue.size() < 500 ? 0 : costNanos);
       arrive();
     }
-    assertEquals(1, turnedAway);
+    assertEquals(0, turnedAway);
   }
 
   @Test
-  void aNodeThatIsSlowForAWhileAnswersLateForAMinuteBeforeItSheds() {
-    offer(500, 2);
-    long startNanos = nowNanos;
-    while (turnedAway == 0) {
-      passTime(queue.size() < 256 ? 0 : costNanos);
+  void aBurstThatIsATenthTooLargeLosesAFifth() {
+    offer(500, 5);
+    for (int i = 0; i < 2_200; i++) {
       arrive();
     }
-    assertEquals(60, (double) (nowNanos - startNanos) / SECONDS, 1);
+    passTime(50 * MILLIS);
+    passTime(2 * SECONDS);
+    assertEquals(400.0, turnedAway, 30);
   }
 
   @Test
@@ -120,7 +119,7 @@ class LoadShedderTest {
 
   @Test
   void aFullNodePassesQueriesOnUntilAReplicaIsFullToo() {
-    offer(3_000, 2);
+    offer(500, 2);
     while (load.admit()) {
       assertFalse(load.isFullEverywhere());
     }
@@ -130,9 +129,9 @@ class LoadShedderTest {
     assertFalse(load.isFullEverywhere());
   }
 
-  private void offer(int perSecond, int seconds) {
+  private void offer(int perSecond, double seconds) {
     long startNanos = nowNanos;
-    for (long i = 0; i < (long) perSecond * seconds; i++) {
+    for (long i = 0; i < perSecond * seconds; i++) {
       passTime(startNanos + i * SECONDS / perSecond - nowNanos);
       arrive();
     }
@@ -143,6 +142,7 @@ class LoadShedderTest {
       queue.add(nowNanos);
     } else {
       turnedAway++;
+      load.onReplicaFull();
     }
   }
 
@@ -150,6 +150,11 @@ class LoadShedderTest {
     nowNanos += nanos;
     while (!queue.isEmpty() && Math.max(freeAtNanos, queue.element()) + costNanos <= nowNanos) {
       long arrivedAtNanos = queue.remove();
+      if (load.dropsOldest()) {
+        load.release(false);
+        turnedAway++;
+        continue;
+      }
       freeAtNanos = Math.max(freeAtNanos, arrivedAtNanos) + costNanos;
       load.charge(costNanos);
       load.release(true);
