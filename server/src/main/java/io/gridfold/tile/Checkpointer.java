@@ -22,9 +22,6 @@ import java.util.function.ToLongFunction;
  * filling, and at once when they take too much memory. Owned by the main loop.
  */
 final class Checkpointer {
-  /** Seals that keep up stay under this {@link #fill}. */
-  static final double EASY_FILL = 0.7;
-
   private static final int AT_ONCE = 4;
   private static final int MANY_ROWS = 100_000;
 
@@ -66,10 +63,6 @@ final class Checkpointer {
   private long borrowedBytes;
   private long unfoldedRows;
   private long retryAtNanos;
-  private boolean foldingPaused;
-
-  /** From a drill's pause until its rows have been folded and sealed. */
-  private boolean backlogged;
 
   Checkpointer(Context context, Tiles tiles, Stores stores) {
     this.stores = stores;
@@ -88,15 +81,12 @@ final class Checkpointer {
     return memoryBytes + borrowedBytes < shareBytes() && !hasTooManyTails();
   }
 
-  /** A drill's backlog borrows the room of the builds, which wait for it. */
   private long shareBytes() {
-    Tuning tuning = context.tuning();
-    return tuning.bytesFor(HeapShare.UNSEALED_ROWS)
-        + (backlogged ? tuning.bytesFor(HeapShare.BUILDS) : 0);
+    return context.tuning().bytesFor(HeapShare.UNSEALED_ROWS);
   }
 
   private boolean hasTooManyTails() {
-    return unfoldedRows >= shareBytes() / BYTES_AN_UNFOLDED_ROW && !backlogged;
+    return unfoldedRows >= shareBytes() / BYTES_AN_UNFOLDED_ROW;
   }
 
   /** Counts slices that are about to be added, until the next tick measures them. */
@@ -107,28 +97,18 @@ final class Checkpointer {
 
   /**
    * How far folding or sealing has fallen behind. At 1 the node gives writers no more credit, well
-   * before it has to stop applying. A drill's backlog does not count.
+   * before it has to stop applying.
    */
   double fill() {
-    return backlogged ? 0 : usualFill();
+    return Math.max(1.2 * memoryFill(), unfoldedFill());
+  }
+
+  private double memoryFill() {
+    return (double) memoryBytes / (double) (shareBytes() - borrowedBytes);
   }
 
   private double unfoldedFill() {
     return 2.0 * BYTES_AN_UNFOLDED_ROW * unfoldedRows / shareBytes();
-  }
-
-  private double usualFill() {
-    long whole = context.tuning().bytesFor(HeapShare.UNSEALED_ROWS);
-    return Math.max(
-            1.2 * memoryBytes * whole / (whole - borrowedBytes),
-            2.0 * BYTES_AN_UNFOLDED_ROW * unfoldedRows)
-        / whole;
-  }
-
-  void pauseFolding(boolean paused) {
-    foldingPaused = paused;
-    backlogged |= paused;
-    stores.pauseFolding(paused);
   }
 
   void tick() {
@@ -180,18 +160,11 @@ final class Checkpointer {
       }
     }
     memoryGauge.accept(memoryBytes);
-    borrowedBytes =
-        Math.min(stores.borrowedBytes(), context.tuning().bytesFor(HeapShare.UNSEALED_ROWS) / 2);
-    backlogged &= foldingPaused || usualFill() > EASY_FILL;
-    double due =
-        Math.max(
-            2.0 * memoryBytes / (shareBytes() - borrowedBytes),
-            (double) oldestNanos / context.tuning().checkpointNanos());
-    context
-        .env()
-        .queryLoops()
-        .load()
-        .setBacklogs(new Backlogs(unfoldedFill(), Math.clamp(due - 1, 0, 1)));
+    borrowedBytes = Math.min(stores.borrowedBytes(), shareBytes() / 2);
+    double memoryDue = 2 * memoryFill();
+    double due = Math.max(memoryDue, (double) oldestNanos / context.tuning().checkpointNanos());
+    var backlogs = new Backlogs(unfoldedFill(), Math.clamp(due - 1, 0, 1));
+    context.env().queryLoops().load().setBacklogs(backlogs);
     if (dirty.isEmpty() || running.size() >= AT_ONCE || !mayWrite()) {
       return;
     }
@@ -203,10 +176,6 @@ final class Checkpointer {
     }
     Tuning tuning = context.tuning();
     boolean urgent = context.bufferFill() > 0.4 || !context.map().header().pressure().isEmpty();
-    if (foldingPaused && !urgent && memoryBytes + borrowedBytes < shareBytes() / 16 * 15) {
-      // Sealing would fold the drill's backlog.
-      return;
-    }
     // While another replica holds most of the buffer, a checkpoint here would free nothing.
     long middleCut = (context.map().header().trim() + context.view().cut()) / 2;
     ToLongFunction<Dirty> age =

@@ -117,8 +117,8 @@ public final class Tiles {
 
   /** For drills: new rows stay in the tails for a while. */
   public void pauseFolding(long nanos) {
-    checkpointer.pauseFolding(true);
-    context.loop().schedule(nanos, () -> checkpointer.pauseFolding(false));
+    stores.pauseFolding(true);
+    context.loop().schedule(nanos, () -> stores.pauseFolding(false));
   }
 
   /** Takes the folders that were on the disk at the start. */
