@@ -141,7 +141,7 @@ public final class Heart {
         || context.nowNanos() - loadsSentAtNanos
             >= Math.min(context.tuning().retileNanos() / 10, Tuning.SECONDS)) {
       loadsSentAtNanos = context.nowNanos();
-      loads = tiles.reportLoads(allLoads);
+      loads = tiles.loads().next(allLoads);
       toldLeader = context.view().leader();
     }
     Heartbeat beat = next(loads, sampler.take());

@@ -111,7 +111,7 @@ public sealed interface IntakeMessage extends Message {
   /** Answers {@link AskGroup}, for the nodes that replied in time. */
   record GroupProgress(List<MemberProgress> members) implements IntakeMessage {}
 
-  /** Asks a node how large a write it has memory for. Releases before 0.4.1 do not answer. */
+  /** Asks a node how large a write it has memory for. */
   record AskWriteLimit(long call) implements IntakeMessage {}
 
   /** The most bytes of rows in one write, as they are on the heap. */

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,9 +40,6 @@ public final class Tiles {
   private static final Logger LOG = LoggerFactory.getLogger(Tiles.class);
   static final long TICK_NANOS = 100 * Tuning.MILLIS;
 
-  /** A drop that has waited this long needs the other copies verified again. */
-  private static final long VERIFIED_NANOS = 3_600 * Tuning.SECONDS;
-
   private static final int COPIES = 3;
 
   final DiskReserve reserve;
@@ -54,7 +52,7 @@ public final class Tiles {
   /** The replicas that do not rest, retired ones included. */
   private final Set<Replica> awake = new LinkedHashSet<>();
 
-  private final Loads.Reporter loads = new Loads.Reporter();
+  private final LoadReports loads;
   private final List<Runnable> progressListeners = new ArrayList<>();
   private final Puller puller;
   private final Checkpointer checkpointer;
@@ -62,7 +60,6 @@ public final class Tiles {
   private final Scrubber scrubber;
   private final Follower.Host host;
   private final LongConsumer damageCounter;
-  private final LongConsumer awakeGauge;
   private final SliceInbox inbox;
   private long seenCut;
   private long seenMapCut;
@@ -83,10 +80,7 @@ public final class Tiles {
     checkpointer = new Checkpointer(context, this, stores);
     acquirer = new Acquirer(context, this, stores, rowSource);
     scrubber = new Scrubber(context, this);
-    awakeGauge =
-        context.gauge(
-            "gridfold_awake_tiles",
-            "Tile replicas that are written, read, moved or looked at just now.");
+    loads = new LoadReports(context, this, scrubber);
     inbox = new SliceInbox(context, this, puller, memory);
     damageCounter =
         context.counter("gridfold_damaged_tiles_total", "Tile replicas that were found damaged.");
@@ -218,29 +212,18 @@ public final class Tiles {
     return scrubber.unchecked.size();
   }
 
-  /**
-   * The loads of all replicas, or of those that were awake since the last call. Only here do
-   * replicas come to rest, so the leader has been told how each ended.
-   */
-  public Loads reportLoads(boolean whole) {
-    // A report that leaves out nothing says so, and the leader need not ask after a lost one.
-    boolean noneRests = awake.size() == replicas.size();
-    Loads report = loads.report(whole || noneRests, whole ? all() : awake(), scrubber.unchecked);
-    awake.removeIf(this::mayRest);
-    awakeGauge.accept(awake.size());
-    return report;
+  public LoadReports loads() {
+    return loads;
   }
 
-  private boolean mayRest(Replica replica) {
-    replica.verified &= context.nowNanos() - replica.verifiedAtNanos < VERIFIED_NANOS;
-    boolean wasUsed = replica.used;
-    replica.used = false;
-    return !wasUsed
-        && !replica.verified
-        && !replica.tile.isPlanned()
-        && replica.tile.replicas().contains(context.self())
-        && replica.follower instanceof Follower follower
-        && follower.isIdle();
+  boolean noneRests() {
+    return awake.size() == replicas.size();
+  }
+
+  /** Lets some replicas rest, and says how many stay awake. */
+  int restIf(Predicate<Replica> mayRest) {
+    awake.removeIf(mayRest);
+    return awake.size();
   }
 
   void wake(int tile) {
