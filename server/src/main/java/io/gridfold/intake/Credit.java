@@ -1,5 +1,7 @@
 package io.gridfold.intake;
 
+import io.gridfold.env.FadingMean;
+
 /**
  * The bytes that one stage of the write path may have outstanding with the next: as many as came
  * back lately. So the queue between them takes about that long to pass, whatever their speed, and
@@ -10,8 +12,8 @@ final class Credit {
   private long queueNanos;
   private long spentBytes;
 
-  /** All that has come back, each byte fading with the time constant {@link #queueNanos}. */
-  private double returnedBytes;
+  /** All that has come back, which fades in spans of {@link #queueNanos}. */
+  private final FadingMean returnedBytes = new FadingMean(1);
 
   private long fadedAtNanos;
 
@@ -35,8 +37,8 @@ final class Credit {
    */
   void earn(long bytes, long tookNanos, long nowNanos) {
     fade(nowNanos);
-    returnedBytes +=
-        (double) bytes * (double) queueNanos / (double) Math.max(queueNanos, tookNanos);
+    double share = (double) queueNanos / (double) Math.max(queueNanos, tookNanos);
+    returnedBytes.set(returnedBytes.get() + share * (double) bytes);
     spentBytes -= bytes;
   }
 
@@ -48,17 +50,18 @@ final class Credit {
   /** The share of the credit that is spent. Anything may go while it is under 1. */
   double spentShare(long nowNanos) {
     fade(nowNanos);
-    return (double) spentBytes / Math.max((double) leastBytes, returnedBytes);
+    return (double) spentBytes / Math.max((double) leastBytes, returnedBytes.get());
   }
 
   /** Whether so many more bytes stay within the credit. Any number does while none is spent. */
   boolean covers(long bytes, long nowNanos) {
     fade(nowNanos);
-    return spentBytes == 0 || spentBytes + bytes <= Math.max((double) leastBytes, returnedBytes);
+    return spentBytes == 0
+        || spentBytes + bytes <= Math.max((double) leastBytes, returnedBytes.get());
   }
 
   private void fade(long nowNanos) {
-    returnedBytes *= StrictMath.exp((double) (fadedAtNanos - nowNanos) / (double) queueNanos);
+    returnedBytes.add(0, (double) (nowNanos - fadedAtNanos) / (double) queueNanos);
     fadedAtNanos = nowNanos;
   }
 }

@@ -1,5 +1,6 @@
 package io.gridfold.intake;
 
+import io.gridfold.env.FadingMean;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage.Append;
 import io.gridfold.intake.WriterReplies.Sender;
@@ -60,9 +61,9 @@ final class FlowQueue {
       memory.add(-bytes);
       uncommitted--;
       committedAtNanos = context.nowNanos();
-      commitNanos += (Math.min(committedAtNanos - sinceNanos, MOST_COMMIT_NANOS) - commitNanos) / 8;
+      commitNanos.add((double) Math.min(committedAtNanos - sinceNanos, MOST_COMMIT_NANOS));
       // The extra quarter lets the credit grow even where commits take far longer than tiles.
-      credit.setQueueNanos(lagNanos + commitNanos * 5 / 4);
+      credit.setQueueNanos(lagNanos + (long) (commitNanos.get() * 5 / 4));
       return isOverloaded();
     }
   }
@@ -79,7 +80,9 @@ final class FlowQueue {
   private final LinkedHashMap<Sender, Waiting> waiting = new LinkedHashMap<>();
   private final ArrayDeque<Debt> debts = new ArrayDeque<>();
   private int uncommitted;
-  private long commitNanos;
+
+  /** The newest commit counts for an eighth. */
+  private final FadingMean commitNanos = new FadingMean(7.5);
 
   /** When a batch was last committed, or the first of those that are not was taken. */
   private long committedAtNanos;
@@ -222,7 +225,9 @@ final class FlowQueue {
     }
     reviewedAtNanos = now;
     long mostNanos =
-        Math.min(isOverloaded() ? MOST_WAIT_NANOS : Long.MAX_VALUE, IN_TIME_NANOS - commitNanos);
+        Math.min(
+            isOverloaded() ? MOST_WAIT_NANOS : Long.MAX_VALUE,
+            IN_TIME_NANOS - (long) commitNanos.get());
     while (isWaiting() && now - first().sinceNanos > mostNanos) {
       giveUp(first().sender, replies);
     }

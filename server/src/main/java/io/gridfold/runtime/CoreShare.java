@@ -1,11 +1,12 @@
 package io.gridfold.runtime;
 
 import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
 
+import io.gridfold.env.TokenBucket;
 import io.gridfold.env.Turn;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
@@ -29,14 +30,14 @@ public final class CoreShare {
   private final BooleanSupplier crowded;
   private final DoubleSupplier cores;
 
-  /** When the time that the threads have used will have been earned. */
-  private final AtomicLong earnedAtNanos;
+  /** Its tokens are nanoseconds of the whole share. */
+  private final TokenBucket time;
 
   CoreShare(LongSupplier clock, BooleanSupplier crowded, DoubleSupplier cores) {
     this.clock = clock;
     this.crowded = crowded;
     this.cores = cores;
-    earnedAtNanos = new AtomicLong(clock.getAsLong());
+    time = new TokenBucket(SECONDS, 0, clock.getAsLong());
   }
 
   /** Puts the calling thread under this share for good. */
@@ -64,7 +65,7 @@ public final class CoreShare {
     }
     long costNanos =
         (long) ((double) Math.min(ranNanos, LONGEST_SLICE_NANOS) / cores.getAsDouble());
-    long untilNanos = earnedAtNanos.updateAndGet(at -> now + Math.max(0, at - now) + costNanos);
+    long untilNanos = now + time.borrow((double) costNanos, now) + costNanos;
     return untilNanos - now > PAUSE_NANOS ? untilNanos : now;
   }
 
