@@ -34,9 +34,13 @@ class CollapsesTest {
   }
 
   @Test
-  @ExpectedToFail("live writes: afterwards")
   void theLoadIsHeldTenSecondsAfterTwoFloods() {
     assertMeetsItsGoals(Collapse.TWO_FLOODS, true);
+  }
+
+  @Test
+  void coldQueriesCostNoLiveWrite() {
+    assertMeetsItsGoals(Collapse.COLD_QUERIES, true);
   }
 
   @Test

@@ -1,9 +1,11 @@
 package io.gridfold.sim.load;
 
+import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static io.gridfold.sim.load.Goals.QUICK_MILLIS;
 
 import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.load.Goals.Rank;
 
 /** The scenarios that offer three nodes more than they can take. */
 final class Floods {
@@ -17,6 +19,9 @@ final class Floods {
 
   /** What a full hot index leaves of such a machine. */
   private static final long PAGE_CACHE_BYTES = 1_300L << 20;
+
+  /** Half of a flood is left when it stops. That takes so long at half of the limit. */
+  private static final long RETRIES_MILLIS = 60_000;
 
   private Floods() {}
 
@@ -59,15 +64,36 @@ final class Floods {
     site.dashboards.setRate(triggered ? 3 * QUERY_CAPACITY : QUERY_CAPACITY / 2);
     Phase queries = site.run("flood of queries", 10);
     site.dashboards.setRate(site.size.queriesPerSecond());
-    Phase rows =
-        floodOfRows(
-            site, (triggered ? 2 * FEED_LIMIT : FEED_LIMIT / 2) - site.size.rowsPerSecond(), 30);
+    Cars flood =
+        site.feed((triggered ? 2 * FEED_LIMIT : FEED_LIMIT / 2) - site.size.rowsPerSecond(), 0);
+    Phase rows = site.run("flood of rows", 30);
+    flood.stop();
+    // The flood lasts until its clients have no refused writes left to send.
+    Phase retries = site.begin("its retries");
+    site.await(flood::hasEnded, "the flood is never stored");
+    goals.atMost(RETRIES_MILLIS, Rank.LIVE_WRITES, "ms of retries", () -> retries.nanos() / MILLIS);
     site.run("recovery", 10);
     goals.holds(site.run("afterwards", 10));
     goals.writes(queries, 0.99, 1_000);
     goals.restEnds(queries);
     goals.stores(rows, site.size.rowsPerSecond());
     goals.restEnds(rows);
+  }
+
+  /**
+   * Straight after a bulk load, queries begin on code that has never run, beside a feed at half of
+   * the limit. In the control that code is compiled at once.
+   */
+  static void coldQueries(Site site, Goals goals, boolean triggered) {
+    site.startAsRealProcesses(true);
+    site.hardware.setInstantCompiling(true);
+    site.preload(FEED_LIMIT / 2, 45);
+    site.hardware.setInstantCompiling(!triggered);
+    site.dashboards.setRate(QUERY_CAPACITY / 2);
+    goals.writes(site.run("cold queries", 20), 0.99, 1_000);
+    site.hardware.setInstantCompiling(true);
+    goals.writes(site.run("recovery", 5), 0.99, 1_000);
+    goals.holds(site.run("afterwards", 5));
   }
 
   /** The control has memory to spare. */

@@ -129,7 +129,6 @@ final class Site implements AutoCloseable {
   /** Stores so much history, and runs the usual load until it has settled. */
   Cars startUsualLoad(int historySeconds) {
     Cars cars = preload(size.rowsPerSecond(), historySeconds);
-    // The nodes learn the usual rate of the feed.
     world.runFor(20 * SECONDS);
     dashboards.setRate(size.queriesPerSecond());
     world.runFor(2 * SECONDS);
