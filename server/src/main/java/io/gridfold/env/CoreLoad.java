@@ -24,7 +24,6 @@ public final class CoreLoad {
   /** How far folding and building are behind, from 0 to about 1, where writes must stop. */
   public record Backlogs(double folding, double building) {}
 
-  private final int cores;
   private final LongSupplier clock;
   private final LongSupplier cpuClock;
   private final FadingMean feedCores = new FadingMean(FEED_SPAN_NANOS);
@@ -33,8 +32,7 @@ public final class CoreLoad {
   private volatile Backlogs backlogs = new Backlogs(0, 0);
 
   /** The CPU clock is that of the calling thread. */
-  public CoreLoad(int cores, LongSupplier clock, LongSupplier cpuClock) {
-    this.cores = cores;
+  public CoreLoad(LongSupplier clock, LongSupplier cpuClock) {
     this.clock = clock;
     this.cpuClock = cpuClock;
     fadedAtNanos = clock.getAsLong();
@@ -83,9 +81,9 @@ public final class CoreLoad {
     feedCores.add((double) cpuNanos / (double) nanos, (double) nanos);
   }
 
-  /** The share of the cores that applying and folding have just taken, and that builds are owed. */
-  public double feedShare() {
+  /** The cores that applying and folding have just taken. */
+  public double feedCores() {
     chargeFeed(0);
-    return feedCores.get() / cores + backlogs.building;
+    return feedCores.get();
   }
 }

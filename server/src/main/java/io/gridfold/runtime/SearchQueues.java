@@ -36,7 +36,7 @@ public final class SearchQueues {
   public SearchQueues(int count, LongSupplier clock, LongSupplier cpuClock) {
     this.clock = clock;
     this.cpuClock = cpuClock;
-    load = new CoreLoad(count, clock, cpuClock);
+    load = new CoreLoad(clock, cpuClock);
     loops = Stream.generate(Turns::new).limit(count).toList();
   }
 

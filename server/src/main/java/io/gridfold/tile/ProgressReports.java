@@ -7,6 +7,8 @@ import io.gridfold.intake.IntakeMessage.AskProgress;
 import io.gridfold.intake.IntakeMessage.Progress;
 import io.gridfold.intake.WriteBudget;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.NodeInfo.MachineShare;
 
 /**
  * Tells streams' writers how far this node's replicas have come, which gives them their credit
@@ -15,6 +17,8 @@ import io.gridfold.ledger.Context;
 public final class ProgressReports {
   private final Context context;
   private final Tiles tiles;
+  private double ownCores;
+  private long countedAt = -1;
 
   public ProgressReports(Context context, Tiles tiles) {
     this.context = context;
@@ -23,7 +27,8 @@ public final class ProgressReports {
 
   public void onAsk(NodeId from, AskProgress ask) {
     CoreLoad load = context.env().queryLoops().load();
-    var budget = new WriteBudget(tiles.checkpointer().fill(), load.waitNanos(), load.feedShare());
+    double feedShare = load.feedCores() / ownCores() + load.backlogs().building();
+    var budget = new WriteBudget(tiles.checkpointer().fill(), load.waitNanos(), feedShare);
     long[] cuts = new long[ask.tiles().size()];
     boolean level = budget.hasRoomFor(Urgency.LATE);
     for (int i = 0; i < cuts.length; i++) {
@@ -35,6 +40,26 @@ public final class ProgressReports {
       level &= follower != null && follower.isCurrent();
     }
     context.send(from, new Progress(ask, cuts, budget, level));
+  }
+
+  /** Nodes that run on the same cores have equal parts. Only about one for each holds tiles. */
+  private double ownCores() {
+    if (countedAt != context.map().nodesChangedAt()) {
+      countedAt = context.map().nodesChangedAt();
+      ownCores = context.env().queryLoops().count();
+      if (context.map().node(context.self()) instanceof NodeInfo self
+          && self.share() instanceof MachineShare share) {
+        long sharing =
+            context.map().nodes().stream()
+                .filter(node ->
+                    node.machine().equals(self.machine())
+                        && node.share() instanceof MachineShare theirs
+                        && theirs.coreList().equals(share.coreList()))
+                .count();
+        ownCores = Math.clamp((double) share.cores() / (double) sharing, 1, ownCores);
+      }
+    }
+    return ownCores;
   }
 
   private long excuse(int tile) {
