@@ -19,14 +19,19 @@ public final class CoreLoad {
   /** A wait fades away in so many times its own length, which bridges the gap to the next. */
   private static final int FADING = 4;
 
-  private static final long FEED_SPAN_NANOS = 250 * MILLIS;
+  private static final long RATE_SPAN_NANOS = 250 * MILLIS;
+
+  /** Folding comes in waves, which say nothing of the feed's size. */
+  private static final long COST_SPAN_NANOS = 20 * RATE_SPAN_NANOS;
 
   /** How far folding and building are behind, from 0 to about 1, where writes must stop. */
   public record Backlogs(double folding, double building) {}
 
   private final LongSupplier clock;
   private final LongSupplier cpuClock;
-  private final FadingMean feedCores = new FadingMean(FEED_SPAN_NANOS);
+  private final FadingMean byteRate = new FadingMean(RATE_SPAN_NANOS);
+  private final FadingMean meanByteRate = new FadingMean(COST_SPAN_NANOS);
+  private final FadingMean meanCores = new FadingMean(COST_SPAN_NANOS);
   private long chargedAtNanos;
   private volatile long fadedAtNanos;
   private volatile Backlogs backlogs = new Backlogs(0, 0);
@@ -71,19 +76,22 @@ public final class CoreLoad {
         pool.execute(() -> {
           long beforeNanos = cpuClock.getAsLong();
           task.run();
-          chargeFeed(cpuClock.getAsLong() - beforeNanos);
+          chargeFeed(0, cpuClock.getAsLong() - beforeNanos);
         });
   }
 
-  public synchronized void chargeFeed(long cpuNanos) {
-    long nanos = Math.max(1, clock.getAsLong() - chargedAtNanos);
-    chargedAtNanos += nanos;
-    feedCores.add((double) cpuNanos / (double) nanos, (double) nanos);
+  /** Counts bytes of rows that are being applied, and CPU time that rows have taken. */
+  public synchronized void chargeFeed(long bytes, long cpuNanos) {
+    double nanos = (double) Math.max(1, clock.getAsLong() - chargedAtNanos);
+    chargedAtNanos += (long) nanos;
+    byteRate.add((double) bytes / nanos, nanos);
+    meanByteRate.add((double) bytes / nanos, nanos);
+    meanCores.add((double) cpuNanos / nanos, nanos);
   }
 
-  /** The cores that applying and folding have just taken. */
-  public double feedCores() {
-    chargeFeed(0);
-    return feedCores.get();
+  /** The cores that it takes to apply and fold rows as fast as they now come. */
+  public synchronized double feedCores() {
+    chargeFeed(0, 0);
+    return meanByteRate.get() > 0 ? meanCores.get() * byteRate.get() / meanByteRate.get() : 0;
   }
 }

@@ -42,7 +42,7 @@ final class TileProgress {
     /** Since when it has been asked in vain. */
     @Nullable Long silentSinceNanos;
 
-    WriteBudget budget = new WriteBudget(0, 0, 0);
+    WriteBudget budget = new WriteBudget(0, 0, 0, 0);
     boolean leftBehind;
     int unanswered;
 

@@ -10,10 +10,11 @@ import io.gridfold.intake.Flow.Urgency;
  *
  * @param fill how far folding or sealing has fallen behind. At 1 there is no room for any write
  * @param waitNanos how long small queries wait for a core
- * @param feedShare the share of the cores that goes to applying, folding and overdue builds. Those
- *     are about two fifths of a row's cost. The rest comes in waves, or shares threads with queries
+ * @param feedShare the share of the cores that applying and folding need. They are about two fifths
+ *     of a row's cost, whose rest comes in waves or shares threads with queries
+ * @param buildShare the share that overdue builds are given
  */
-public record WriteBudget(double fill, long waitNanos, double feedShare) {
+public record WriteBudget(double fill, long waitNanos, double feedShare, double buildShare) {
   /** Beyond this fill, the memory is kept for live writes. */
   private static final double LIVE_ONLY_FILL = 0.8;
 
@@ -21,7 +22,7 @@ public record WriteBudget(double fill, long waitNanos, double feedShare) {
   private static final double LIVE_SHARE = 1.0 / 3;
 
   /** The same for one that is more than the cluster takes, and so is refused in part anyway. */
-  private static final double FLOOD_SHARE = 1.0 / 5;
+  private static final double FLOOD_SHARE = 1.0 / 4;
 
   /** Whether such writes get their credit back. */
   public boolean hasRoomFor(Urgency urgency) {
@@ -31,8 +32,9 @@ public record WriteBudget(double fill, long waitNanos, double feedShare) {
   /** Whether such writes should come more slowly. */
   boolean slows(Urgency urgency, boolean overloaded, Tuning tuning) {
     long longNanos = tuning.behindNanos() / 4;
+    boolean pastShare = overloaded ? feedShare + buildShare > FLOOD_SHARE : feedShare > LIVE_SHARE;
     return switch (urgency) {
-      case LIVE -> waitNanos > longNanos && feedShare > (overloaded ? FLOOD_SHARE : LIVE_SHARE);
+      case LIVE -> waitNanos > longNanos && pastShare;
       case LATE -> waitNanos > longNanos;
       case HISTORY -> waitNanos > longNanos / 3;
     };

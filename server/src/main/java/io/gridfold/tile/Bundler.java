@@ -40,6 +40,7 @@ final class Bundler {
       return;
     }
     List<Supplier<Runnable>> works = bundle;
+    env.queryLoops().load().chargeFeed(bundleBytes, 0);
     bundle = new ArrayList<>();
     bundleBytes = 0;
     env.loop()

@@ -162,7 +162,7 @@ final class Checkpointer {
     memoryGauge.accept(memoryBytes);
     borrowedBytes = Math.min(stores.borrowedBytes(), shareBytes() / 2);
     double memoryDue = 2 * memoryFill();
-    double due = Math.max(memoryDue, (double) oldestNanos / context.tuning().checkpointNanos());
+    double due = Math.max(memoryDue, oldestNanos / (1.5 * context.tuning().checkpointNanos()));
     var backlogs = new Backlogs(unfoldedFill(), Math.clamp(due - 1, 0, 1));
     context.env().queryLoops().load().setBacklogs(backlogs);
     if (dirty.isEmpty() || running.size() >= AT_ONCE || !mayWrite()) {

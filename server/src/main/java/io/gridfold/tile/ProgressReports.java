@@ -27,8 +27,10 @@ public final class ProgressReports {
 
   public void onAsk(NodeId from, AskProgress ask) {
     CoreLoad load = context.env().queryLoops().load();
-    double feedShare = load.feedCores() / ownCores() + load.backlogs().building();
-    var budget = new WriteBudget(tiles.checkpointer().fill(), load.waitNanos(), feedShare);
+    double feedShare = load.feedCores() / ownCores();
+    var budget =
+        new WriteBudget(
+            tiles.checkpointer().fill(), load.waitNanos(), feedShare, load.backlogs().building());
     long[] cuts = new long[ask.tiles().size()];
     boolean level = budget.hasRoomFor(Urgency.LATE);
     for (int i = 0; i < cuts.length; i++) {

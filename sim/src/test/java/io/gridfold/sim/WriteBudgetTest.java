@@ -58,7 +58,7 @@ class WriteBudgetTest {
   private void chargeFor(Feed feed, long chargedRows) {
     long rows = feed.acknowledgedRows();
     long nanos = Math.max(0, rows - chargedRows) * 2 * SECONDS * 4 / 15 / LIMIT_ROWS_PER_SECOND;
-    scene.nodes().forEach(node -> node.load().chargeFeed(nanos));
+    scene.nodes().forEach(node -> node.load().chargeFeed(0, nanos));
     scene.world.after(10 * MILLIS, () -> chargeFor(feed, rows));
   }
 
