@@ -192,18 +192,26 @@ final class TileProgress {
         || context.map().isMajority(applied, tile.replicas());
   }
 
-  /** Whether a replica of one of these tiles wants such writes to come more slowly. */
+  /**
+   * Whether one of these tiles wants such writes to come more slowly. For a live feed that takes
+   * most of its replicas, since queries can pass a single slow one over.
+   */
   boolean slows(TileSet tiles, Urgency urgency, boolean overloaded) {
     var ids = new BitSet();
     tiles.addTo(ids);
     for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
-      for (NodeId node : serving(id) instanceof Tile tile ? tile.replicas() : List.<NodeId>of()) {
+      List<NodeId> replicas = serving(id) instanceof Tile tile ? tile.replicas() : List.of();
+      int asking = 0;
+      for (NodeId node : replicas) {
         if (holders.get(node) instanceof Holder holder
             && holder.budget.slows(urgency, overloaded, context.tuning())
             && !isSilent(holder)
             && context.map().isUp(node)) {
-          return true;
+          asking++;
         }
+      }
+      if (asking > (urgency == Urgency.LIVE && !overloaded ? replicas.size() / 2 : 0)) {
+        return true;
       }
     }
     return false;

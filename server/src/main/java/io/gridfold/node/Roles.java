@@ -98,7 +98,7 @@ final class Roles {
     stores = Stores.of(context.env(), settings);
     tiles = new Tiles(context, stores, worker, memory, reserve, this::export);
     reads = new ReadServer(context, tiles);
-    progress = new ProgressReports(context, tiles);
+    progress = new ProgressReports(context, tiles, () -> firstReadyAtCut != Long.MAX_VALUE);
     writes = new WriteGateway(context, commands, sampler, memory, clock::earliest);
     copies = new CopyServer(context, tiles);
     rehearsal = new Rehearsal(context, tiles, reads.aggregator());

@@ -185,7 +185,7 @@ final class Checkpointer {
     Dirty oldest = Collections.max(dirty, Comparator.comparingLong(age));
     // Tiles that are born together drift apart, because each falls due at an age of its own.
     long dueNanos = tuning.checkpointNanos() / 16 * (9 + oldest.replica.id() % 8);
-    if (memoryBytes > (tuning.bytesFor(HeapShare.UNSEALED_ROWS) - borrowedBytes) / 2) {
+    if (memoryDue > 1) {
       start(Collections.max(dirty, Comparator.comparingLong(Dirty::bytes)).replica);
     } else if (crowded) {
       start(Collections.max(dirty, Comparator.comparingLong(Dirty::unsavedRows)).replica);

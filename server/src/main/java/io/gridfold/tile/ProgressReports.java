@@ -9,6 +9,8 @@ import io.gridfold.intake.WriteBudget;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.NodeInfo.MachineShare;
+import io.gridfold.tile.TileMessage.Results;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells streams' writers how far this node's replicas have come, which gives them their credit
@@ -17,31 +19,44 @@ import io.gridfold.ledger.NodeInfo.MachineShare;
 public final class ProgressReports {
   private final Context context;
   private final Tiles tiles;
+  private final BooleanSupplier hasBeenReady;
   private double ownCores;
   private long countedAt = -1;
 
-  public ProgressReports(Context context, Tiles tiles) {
+  public ProgressReports(Context context, Tiles tiles, BooleanSupplier hasBeenReady) {
+    this.hasBeenReady = hasBeenReady;
     this.context = context;
     this.tiles = tiles;
   }
 
   public void onAsk(NodeId from, AskProgress ask) {
-    CoreLoad load = context.env().queryLoops().load();
-    double feedShare = load.feedCores() / ownCores();
-    var budget =
-        new WriteBudget(
-            tiles.checkpointer().fill(), load.waitNanos(), feedShare, load.backlogs().building());
     long[] cuts = new long[ask.tiles().size()];
-    boolean level = budget.hasRoomFor(Urgency.LATE);
+    boolean current = true;
+    boolean serving = hasBeenReady.getAsBoolean();
     for (int i = 0; i < cuts.length; i++) {
       Follower follower = tiles.follower(ask.tiles().get(i));
       cuts[i] =
           follower == null
               ? excuse(ask.tiles().get(i))
               : follower.hasCaughtUp() ? follower.appliedThrough() : Progress.CATCHING_UP;
-      level &= follower != null && follower.isCurrent();
+      current &= follower != null && follower.isCurrent();
+      serving &= follower == null || follower.behindNanos() < Results.FAR_BEHIND_NANOS;
     }
+    WriteBudget budget = budget(serving);
+    boolean level = current && budget.hasRoomFor(Urgency.LATE);
     context.send(from, new Progress(ask, cuts, budget, level));
+  }
+
+  /**
+   * Queries pass over a node that is starting or far behind, so no write gives way to them there.
+   */
+  private WriteBudget budget(boolean serving) {
+    CoreLoad load = context.env().queryLoops().load();
+    return new WriteBudget(
+        tiles.checkpointer().fill(),
+        serving ? load.waitNanos() : 0,
+        load.feedCores() / ownCores(),
+        load.backlogs().building());
   }
 
   /** Nodes that run on the same cores have equal parts. Only about one for each holds tiles. */
