@@ -1,5 +1,6 @@
 package io.gridfold.hot;
 
+import io.gridfold.env.FadingMean;
 import io.gridfold.region.Extent;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ final class Demand {
   static final int WAYS = 8;
 
   private static final int MOST_USES = 4;
+  private static final int BATCHES_A_MEAN = 256;
   private static final long NOT_ASKED = Long.MIN_VALUE;
 
   /** {@code asked} has the hashes of places that have been asked for once. */
@@ -32,7 +34,11 @@ final class Demand {
   private volatile long ageMillis = NOT_ASKED;
   private long formerAgeMillis = NOT_ASKED;
 
+  private final FadingMean soughtAgeMillis = new FadingMean(BATCHES_A_MEAN);
+  private final long spanMillis;
+
   Demand(HotShape shape, Runnable onEarlier) {
+    spanMillis = shape.spanMillis();
     this.onEarlier = onEarlier;
     this.shape = shape;
   }
@@ -100,6 +106,19 @@ final class Demand {
       ageMillis = age;
       onEarlier.run();
     }
+  }
+
+  /** Notes the earliest time in a batch of new rows, unless no index would reach it. */
+  void onBatch(long firstMillis) {
+    long age = newestMillis - firstMillis;
+    if (age <= spanMillis) {
+      soughtAgeMillis.add((double) Math.max(0, age));
+    }
+  }
+
+  /** How far back the usual batch has rows, which every replica must seek among its own. */
+  long soughtFromMillis() {
+    return newestMillis - (long) soughtAgeMillis.get();
   }
 
   /** Forgets the times that were asked for before the last call. */

@@ -301,8 +301,11 @@ public final class HotIndex {
 
   private HotMemory.@Nullable Droppable droppable() {
     long untilMillis = slabs.droppableUntilMillis();
-    return untilMillis == Box.FOREVER
-        ? null
-        : new HotMemory.Droppable(new Worth(untilMillis > wantedMillis(), rank), untilMillis);
+    if (untilMillis == Box.FOREVER) {
+      return null;
+    }
+    var worth = new Worth(untilMillis > wantedMillis(), rank);
+    boolean sought = front != null && untilMillis > demand.soughtFromMillis();
+    return new HotMemory.Droppable(sought ? worth.whileSought() : worth, untilMillis);
   }
 }

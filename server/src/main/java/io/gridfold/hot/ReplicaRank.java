@@ -11,7 +11,7 @@ public enum ReplicaRank {
   /** It is asked for whatever the others do not have in memory. */
   KEEPER;
 
-  /** Its bit in a set of ranks. */
+  /** Its bit in a set of ranks. A higher rank has a higher one. */
   public int bit() {
     return switch (this) {
       case THIRD -> 1;

@@ -11,6 +11,11 @@ record Worth(boolean asked, ReplicaRank rank) implements Comparable<Worth> {
   private static final Comparator<Worth> ORDER =
       Comparator.comparing(Worth::asked).thenComparing(Worth::rank);
 
+  /** The worth of bins in which repeats are sought. Those seeks hold up the tile's queries. */
+  Worth whileSought() {
+    return new Worth(true, rank == ReplicaRank.THIRD ? ReplicaRank.SECOND : rank);
+  }
+
   @Override
   public int compareTo(Worth other) {
     return ORDER.compare(this, other);

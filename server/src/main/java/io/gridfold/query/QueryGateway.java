@@ -141,7 +141,9 @@ public final class QueryGateway {
   public Service.Homes homes(String dataset, Box box) {
     return new Service.Homes(
         context.self().name(),
-        map instanceof TileMap known ? known.homes(dataset, box) : List.of());
+        map instanceof TileMap known
+            ? known.homes(dataset, box, chooser.warmth.isShortHere())
+            : List.of());
   }
 
   /** Takes a read, and goes on with its plan if it has one. */

@@ -112,7 +112,7 @@ final class ReplicaChooser {
       boolean wide) {
     List<Candidate> candidates = candidates(share, passedOver, large);
     if (!piece) {
-      preferWarm(candidates, share);
+      preferWarm(candidates, share, large);
     }
     long bestNanos = bestNanos(candidates);
     var good = new ArrayList<NodeId>(candidates.size());
@@ -141,10 +141,17 @@ final class ReplicaChooser {
         .orElse(null);
   }
 
-  private void preferWarm(List<Candidate> candidates, Share share) {
+  /**
+   * A warm replica's queue does not count against it, since dearer searches elsewhere would feed an
+   * overload. That wait is in its time twice: as it was reported, and in its replies' times.
+   */
+  private void preferWarm(List<Candidate> candidates, Share share, boolean large) {
     List<NodeId> warm = warmth.among(candidates.stream().map(Candidate::node).toList(), share);
     long mostNanos = 2 * bestNanos(candidates) + WARM_NANOS;
-    if (candidates.stream().anyMatch(each -> warm.contains(each.node) && each.nanos <= mostNanos)) {
+    if (candidates.stream()
+        .anyMatch(each ->
+            warm.contains(each.node)
+                && each.nanos - 2 * waitNanos(each.node, large) <= mostNanos)) {
       candidates.removeIf(each -> !warm.contains(each.node));
     }
   }

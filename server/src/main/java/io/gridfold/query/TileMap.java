@@ -2,6 +2,7 @@ package io.gridfold.query;
 
 import io.gridfold.api.Service;
 import io.gridfold.env.NodeId;
+import io.gridfold.hot.ReplicaRank;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Refusals;
@@ -9,6 +10,7 @@ import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Box;
+import io.gridfold.tile.Ranking;
 import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** What planning a read needs of the cluster's map. Immutable, so any thread may use it. */
 final class TileMap {
@@ -26,6 +29,9 @@ final class TileMap {
   private final Map<Integer, Tiling> tilings = new HashMap<>();
   private final Set<Integer> planned = new HashSet<>();
   private final Map<String, List<Service.Home>> homes = new HashMap<>();
+
+  /** The same without each tile's third, which is the first to give up its memory. */
+  private final Map<String, List<Service.Home>> warmHomes = new HashMap<>();
 
   TileMap(ClusterMap map) {
     changedAt = map.changedAt();
@@ -37,23 +43,28 @@ final class TileMap {
     for (Tile tile : map.tiles().unsettled()) {
       if (tile.isPlanned()) {
         planned.add(tile.id());
-      } else if (tile.box().untilMillis() == Box.FOREVER
-          && tile.replicas().size() < map.nodes().size()) {
-        homes
-            .computeIfAbsent(map.datasetOf(tile).name(), _ -> new ArrayList<>())
-            .add(
-                new Service.Home(
-                    tile.box().during(0, Box.FOREVER),
-                    tile.replicas().stream().map(NodeId::name).toList()));
+      } else if (tile.box().untilMillis() == Box.FOREVER) {
+        addHome(homes, map, tile, _ -> true);
+        addHome(warmHomes, map, tile, node -> Ranking.of(tile, node, map) != ReplicaRank.THIRD);
       }
     }
   }
 
-  /** The open tiles over a box's place, but for those that every node holds. */
-  List<Service.Home> homes(String dataset, Box box) {
-    return homes.getOrDefault(dataset, List.of()).stream()
-        .filter(home -> home.place().overlaps(box))
-        .toList();
+  private static void addHome(
+      Map<String, List<Service.Home>> into, ClusterMap map, Tile tile, Predicate<NodeId> named) {
+    List<String> nodes = tile.replicas().stream().filter(named).map(NodeId::name).toList();
+    if (nodes.size() < map.nodes().size()) {
+      into.computeIfAbsent(map.datasetOf(tile).name(), _ -> new ArrayList<>())
+          .add(new Service.Home(tile.box().during(0, Box.FOREVER), nodes));
+    }
+  }
+
+  /** The open tiles over a box's place, but for those that every node answers as well. */
+  List<Service.Home> homes(String dataset, Box box, boolean shortOfMemory) {
+    return (shortOfMemory ? warmHomes : homes)
+        .getOrDefault(dataset, List.of()).stream()
+            .filter(home -> home.place().overlaps(box))
+            .toList();
   }
 
   boolean isOf(ClusterMap map) {

@@ -32,6 +32,11 @@ final class WarmReplicas {
     this.tiles = tiles;
   }
 
+  /** Whether this node lacks bins that queries ask for. Any thread may call it. */
+  boolean isShortHere() {
+    return tiles.coldRanks() != 0;
+  }
+
   void onReport(NodeId node, int coldRanks) {
     if (coldRanks == 0) {
       reports.remove(node);
@@ -70,8 +75,9 @@ final class WarmReplicas {
         && isAmong(report.coldRanks, node, tile);
   }
 
+  /** A lower rank has given way before, though it says nothing if nobody has asked it. */
   private boolean isAmong(int ranks, NodeId node, Tile tile) {
-    return (ranks & rank(node, tile).bit()) != 0;
+    return ranks >= rank(node, tile).bit();
   }
 
   private ReplicaRank rank(NodeId node, Tile tile) {

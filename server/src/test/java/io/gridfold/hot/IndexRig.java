@@ -3,6 +3,7 @@ package io.gridfold.hot;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import io.gridfold.cell.Arrivals;
 import io.gridfold.env.Hold;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -48,6 +49,13 @@ final class IndexRig {
     var totals = new Totals(1);
     index.version().offer(Walk.of(window, Buckets.of(Box.ALL), totals));
     assertEquals(held.size() - window.fromMillis(), totals.count(0));
+  }
+
+  /** Looks for a late row among those that it holds. */
+  void seek(long millis) {
+    var late = new RowsBuilder(1);
+    late.add("late", millis, 0, 0, 0);
+    index.version().markHeld(new Arrivals(late.build()));
   }
 
   /** Adds 500 rows, and now and then saves the new bins. */

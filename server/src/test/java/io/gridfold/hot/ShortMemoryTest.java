@@ -20,6 +20,7 @@ class ShortMemoryTest {
   private final Random random = new Random(1);
   private HotMemory memory;
   private List<IndexRig> tiles;
+  private int lateMillis;
 
   @Test
   void withRoomToSpareAllAreInMemory() {
@@ -33,6 +34,15 @@ class ShortMemoryTest {
     feed(3);
     assertEquals(List.of(true, true, false), warm(WINDOW_MILLIS));
     assertEquals(THIRD.bit(), memory.coldRanks());
+  }
+
+  @Test
+  void theThirdKeepsTheBinsInWhichLateRowsAreSought() {
+    lateMillis = 70_000;
+    feed(2.5);
+    assertEquals(List.of(true, false, false), warm(WINDOW_MILLIS));
+    assertEquals(List.of(true, true, false), warm(WINDOW_MILLIS / 2));
+    assertEquals(List.of(true, true, true), warm(WINDOW_MILLIS / 4));
   }
 
   @Test
@@ -73,6 +83,7 @@ class ShortMemoryTest {
   private void run(int millis, List<IndexRig> asked) {
     for (int end = tiles.getFirst().held.size() + millis; tiles.getFirst().held.size() < end; ) {
       asked.forEach(tile -> tile.ask(window(WINDOW_MILLIS)));
+      tiles.forEach(tile -> tile.seek(Math.max(0, tile.held.size() - lateMillis)));
       tiles.forEach(tile -> tile.add(random));
       for (int tick = 0; tick < 5; tick++) {
         memory.tick();

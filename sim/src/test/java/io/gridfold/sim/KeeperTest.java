@@ -50,6 +50,7 @@ class KeeperTest {
             .with("cacheBytes", 64L << 20);
     for (Dataset dataset : feedThreeTiles(ample)) {
       assertEquals(Set.of(), asked(dataset, scene.nodes(), 0));
+      assertEquals(List.of(), advised(dataset));
     }
 
     long needed = scene.world.meters().peak("gridfold_hot_bytes");
@@ -58,6 +59,8 @@ class KeeperTest {
     for (Dataset dataset : datasets) {
       Set<Host> hosts = asked(dataset, scene.nodes(), 0);
       assertEquals(1, hosts.size());
+      assertEquals(2, advised(dataset).size());
+      assertTrue(advised(dataset).contains(hosts.iterator().next().id().name()));
       keepers.addAll(hosts);
     }
     assertEquals(3, keepers.size());
@@ -71,6 +74,14 @@ class KeeperTest {
     assertTrue(scene.world.meters().count("gridfold_slab_loads_total") > loads);
     scene.world.network().heal();
     scene.finish();
+  }
+
+  /** The nodes that a client is told to ask. */
+  private List<String> advised(Dataset dataset) {
+    var service = scene.nodes().getFirst().service().orElseThrow();
+    return service.homes(dataset.name(), Box.ALL).homes().stream()
+        .flatMap(home -> home.nodes().stream())
+        .toList();
   }
 
   private List<Dataset> feedThreeTiles(Settings settings) {
