@@ -110,10 +110,8 @@ final class ReplicaChooser {
       boolean large,
       boolean piece,
       boolean wide) {
-    List<Candidate> candidates = candidates(share, passedOver, large);
-    if (!piece) {
-      preferWarm(candidates, share, large);
-    }
+    List<Candidate> all = candidates(share, passedOver, large);
+    List<Candidate> candidates = piece ? all : preferWarm(all, share, passedOver, large);
     long bestNanos = bestNanos(candidates);
     var good = new ArrayList<NodeId>(candidates.size());
     for (Candidate candidate : candidates) {
@@ -145,15 +143,30 @@ final class ReplicaChooser {
    * A warm replica's queue does not count against it, since dearer searches elsewhere would feed an
    * overload. That wait is in its time twice: as it was reported, and in its replies' times.
    */
-  private void preferWarm(List<Candidate> candidates, Share share, boolean large) {
-    List<NodeId> warm = warmth.among(candidates.stream().map(Candidate::node).toList(), share);
-    long mostNanos = 2 * bestNanos(candidates) + WARM_NANOS;
-    if (candidates.stream()
-        .anyMatch(each ->
-            warm.contains(each.node)
-                && each.nanos - 2 * waitNanos(each.node, large) <= mostNanos)) {
-      candidates.removeIf(each -> !warm.contains(each.node));
+  private List<Candidate> preferWarm(
+      List<Candidate> best, Share share, Predicate<NodeId> passedOver, boolean large) {
+    var able = new ArrayList<NodeId>(3);
+    for (NodeId node : replicas(share)) {
+      if (best.stream().anyMatch(each -> each.node.equals(node))
+          || (!passedOver.test(node)
+              && waitNanos(node, large) > NOISE_NANOS
+              && standing(node, share.tile(), large).compareTo(Standing.AVOIDED) <= 0)) {
+        able.add(node);
+      }
     }
+    List<NodeId> nodes = warmth.among(able, share);
+    if (nodes.size() == able.size()) {
+      return best;
+    }
+    List<Candidate> warm = candidates(share, node -> !nodes.contains(node), large);
+    long mostNanos = 2 * bestNanos(best) + WARM_NANOS;
+    return warm.stream().anyMatch(each -> each.nanos - 2 * waitNanos(each.node, large) <= mostNanos)
+        ? warm
+        : best;
+  }
+
+  private List<NodeId> replicas(Share share) {
+    return context.map().tile(share.tile()) instanceof Tile tile ? tile.replicas() : List.of();
   }
 
   private static long bestNanos(List<Candidate> candidates) {
@@ -180,8 +193,7 @@ final class ReplicaChooser {
   private List<Candidate> candidates(Share share, Predicate<NodeId> passedOver, boolean large) {
     var candidates = new ArrayList<Candidate>(3);
     Standing best = Standing.SILENT;
-    Tile tile = context.map().tile(share.tile());
-    for (NodeId node : tile == null ? List.<NodeId>of() : tile.replicas()) {
+    for (NodeId node : replicas(share)) {
       Standing standing = standing(node, share.tile(), large);
       if (passedOver.test(node) || standing.compareTo(best) > 0) {
         continue;

@@ -88,6 +88,11 @@ record Version(
   }
 
   @Override
+  public long slabRows() {
+    return hot.rows();
+  }
+
+  @Override
   public long[] packed(Box clip, Buckets buckets) {
     if (buckets.asked() instanceof Piece.Asked asked) {
       return pieces.answer(this, clip, buckets, asked);

@@ -105,11 +105,14 @@ class KeeperTest {
     return asked(scene.dataset, gateways, fromMillis);
   }
 
-  /** The nodes that get a read as a message, when each gateway is asked for a window. */
+  /**
+   * The nodes that get a small read as a message, when each gateway is asked for a window. A search
+   * that overruns is sent on as a large one, wherever it is warm.
+   */
   private Set<Host> asked(Dataset dataset, List<Member> gateways, long fromMillis) {
     var hosts = new HashSet<Host>();
     scene.swallow((to, message) -> {
-      if (message instanceof Read) {
+      if (message instanceof Read read && !read.large()) {
         hosts.add(to);
       }
       return false;
