@@ -19,6 +19,7 @@ public final class CoreLoad {
   /** A wait fades away in so many times its own length, which bridges the gap to the next. */
   private static final int FADING = 4;
 
+  private static final long REFUSING_NANOS = 3_000 * MILLIS;
   private static final long RATE_SPAN_NANOS = 250 * MILLIS;
 
   /** Folding comes in waves, which say nothing of the feed's size. */
@@ -34,6 +35,7 @@ public final class CoreLoad {
   private final FadingMean meanCores = new FadingMean(COST_SPAN_NANOS);
   private long chargedAtNanos;
   private volatile long fadedAtNanos;
+  private volatile long refusedAtNanos;
   private volatile Backlogs backlogs = new Backlogs(0, 0);
 
   /** The CPU clock is that of the calling thread. */
@@ -42,6 +44,7 @@ public final class CoreLoad {
     this.cpuClock = cpuClock;
     fadedAtNanos = clock.getAsLong();
     chargedAtNanos = fadedAtNanos;
+    refusedAtNanos = fadedAtNanos - REFUSING_NANOS;
   }
 
   /** Notes that a step of a small query, which was ready to run at one time, began at another. */
@@ -60,6 +63,14 @@ public final class CoreLoad {
   /** Whether queries wait long enough for work that can pause to do so. */
   public boolean isCrowded() {
     return waitNanos() > CROWDED_NANOS;
+  }
+
+  public void onQueryRefused() {
+    refusedAtNanos = clock.getAsLong();
+  }
+
+  public boolean refusesQueries() {
+    return clock.getAsLong() - refusedAtNanos < REFUSING_NANOS;
   }
 
   public Backlogs backlogs() {

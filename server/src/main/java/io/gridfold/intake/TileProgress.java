@@ -42,7 +42,7 @@ final class TileProgress {
     /** Since when it has been asked in vain. */
     @Nullable Long silentSinceNanos;
 
-    WriteBudget budget = new WriteBudget(0, 0, 0, 0);
+    WriteBudget budget = new WriteBudget(0, 0, 0, false);
     boolean leftBehind;
     int unanswered;
 
@@ -210,7 +210,7 @@ final class TileProgress {
           asking++;
         }
       }
-      if (asking > (urgency == Urgency.LIVE && !overloaded ? replicas.size() / 2 : 0)) {
+      if (asking > (urgency == Urgency.LIVE ? replicas.size() / 2 : 0)) {
         return true;
       }
     }

@@ -12,9 +12,10 @@ import io.gridfold.intake.Flow.Urgency;
  * @param waitNanos how long small queries wait for a core
  * @param feedShare the share of the cores that applying and folding need. They are about two fifths
  *     of a row's cost, whose rest comes in waves or shares threads with queries
- * @param buildShare the share that overdue builds are given
+ * @param refusesQueries whether it has lately refused one. Queries that are too many or too dear
+ *     wait whatever the feed does, so live writes then give up nothing for them
  */
-public record WriteBudget(double fill, long waitNanos, double feedShare, double buildShare) {
+public record WriteBudget(double fill, long waitNanos, double feedShare, boolean refusesQueries) {
   /** Beyond this fill, the memory is kept for live writes. */
   private static final double LIVE_ONLY_FILL = 0.8;
 
@@ -32,9 +33,9 @@ public record WriteBudget(double fill, long waitNanos, double feedShare, double 
   /** Whether such writes should come more slowly. */
   boolean slows(Urgency urgency, boolean overloaded, Tuning tuning) {
     long longNanos = tuning.behindNanos() / 4;
-    boolean pastShare = overloaded ? feedShare + buildShare > FLOOD_SHARE : feedShare > LIVE_SHARE;
+    boolean pastShare = feedShare > (overloaded ? FLOOD_SHARE : LIVE_SHARE);
     return switch (urgency) {
-      case LIVE -> waitNanos > longNanos && pastShare;
+      case LIVE -> waitNanos > longNanos && pastShare && !refusesQueries;
       case LATE -> waitNanos > longNanos;
       case HISTORY -> waitNanos > longNanos / 3;
     };

@@ -82,6 +82,7 @@ public final class Aggregator {
 
   public void onTurnedAway() {
     turnedAwayCounter.accept(1);
+    loops.load().onQueryRefused();
   }
 
   /** The numbers of the shares for which an earlier copy of the read is still being computed. */

@@ -56,7 +56,7 @@ public final class ProgressReports {
         tiles.checkpointer().fill(),
         serving ? load.waitNanos() : 0,
         load.feedCores() / ownCores(),
-        load.backlogs().building());
+        load.refusesQueries());
   }
 
   /** Nodes that run on the same cores have equal parts. Only about one for each holds tiles. */

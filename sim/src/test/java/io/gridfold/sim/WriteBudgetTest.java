@@ -54,6 +54,21 @@ class WriteBudgetTest {
     assertTrue(feed.millis(0.99) <= 100, feed::toString);
   }
 
+  /** Rows that are sent again out of order cost twice as much here. */
+  @Test
+  void refusedQueriesDoNotSlowAFeedThatIsPastItsShare() {
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    var feed = new Feed(scene.rig, "d", scene.nodes(), LIMIT_ROWS_PER_SECOND, 0);
+    SlowSearches.start(scene.world, Integer.MAX_VALUE, 4 * MILLIS);
+    ask(4_000, 2_000);
+    feed.startCounting();
+    chargeFor(feed, 0);
+    chargeFor(feed, 0);
+    ask(4_000, 3_000);
+    assertEquals(0, feed.refused(), feed::toString);
+    assertTrue(feed.millis(0.99) <= 100, feed::toString);
+  }
+
   /** At the limit, rows take two thirds of two cores, and two fifths of that to apply and fold. */
   private void chargeFor(Feed feed, long chargedRows) {
     long rows = feed.acknowledgedRows();
