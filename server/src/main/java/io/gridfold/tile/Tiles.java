@@ -393,7 +393,13 @@ public final class Tiles {
 
   private void reconcile() {
     seenMapCut = context.map().changedAt();
-    context.map().tiles().stream().filter(this::isMine).forEach(tile -> reconcile(tile.id()));
+    context
+        .map()
+        .tiles()
+        .on(List.of(context.self()))
+        .map(Tile::id)
+        .sorted()
+        .forEach(this::reconcile);
     all().stream()
         .map(Replica::id)
         .filter(id -> !isMine(context.map().tile(id)))
