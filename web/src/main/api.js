@@ -3,7 +3,8 @@ import { askForToken, token } from "./token.js";
 
 /**
  * @typedef {{count: number, avg: number | null, min: number | null, max: number | null}} Figures
- * @typedef {Figures & {from: string, to: string | null}} Window
+ * @typedef {Figures & {from: string, to: string | null} & Sensors} Window
+ * @typedef {{sensors?: number, sensor_median?: number | null}} Sensors
  * @typedef {{windows: Window[]}} Aggregate
  * @typedef {Figures & {col: number, row: number}} Cell
  * @typedef {{cells: Cell[]}} Grid

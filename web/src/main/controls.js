@@ -5,8 +5,10 @@ import { findTime, wholeMinutes } from "./find.js";
 import { ZONE } from "./format.js";
 import { keepFresh } from "./freshness.js";
 import { everywhere, permit } from "./permit.js";
+import { pageChoseTime } from "./search.js";
 import { series } from "./series.js";
-import { follow, go, range, state, timeBounds, update, valueBounds } from "./state.js";
+import { follow, go, range, READINGS, state, timeBounds, update, valueBounds } from "./state.js";
+import { offerTags, showTagFilter } from "./tag-filter.js";
 
 const HOUR_MILLIS = 3_600_000;
 
@@ -20,7 +22,9 @@ export function showControls() {
     follow(["view"], () => tab.setAttribute("aria-current", String(state.view === view)));
   }
   field("dataset").addEventListener("change", () => {
-    go({ dataset: field("dataset").value, map: "", values: "", scale: "" });
+    offerTags({});
+    const time = pageChoseTime() && { range: "", from: "", to: "" };
+    go({ dataset: field("dataset").value, map: "", values: "", where: "", scale: "", ...time });
   });
   field("colour").addEventListener("change", () => {
     const colour = field("colour").value;
@@ -36,7 +40,9 @@ export function showControls() {
   });
   showTime();
   showFilter();
+  showTagFilter();
   showSummary();
+  follow(READINGS, () => complain(""));
 }
 
 /** A small screen folds the controls away behind a button, which sums them up. */
@@ -61,6 +67,8 @@ function showTime() {
   for (const bound of ["from", "to"]) {
     field(bound).addEventListener("change", () => {
       const local = field(bound).value;
+      if (isReversed("from", "to"))
+        return complain("To is before From, so the time stays as it was.");
       // Each keystroke is a change, and those in one field are one step for Back.
       const typing = field(bound).dataset.link === location.hash;
       (typing ? update : go)({ [bound]: local && new Date(local).toISOString() });
@@ -88,13 +96,32 @@ async function startBetween() {
   if (time && chosen() === before) update(time);
 }
 
+/**
+ * It also ends any earlier complaint.
+ * @type {(first: string, second: string) => boolean}
+ */
+function isReversed(first, second) {
+  complain("");
+  return field(first).valueAsNumber > field(second).valueAsNumber;
+}
+
+/** @param {string} text */
+function complain(text) {
+  element("controls-problem").hidden = !text;
+  setText(element("controls-problem"), text);
+}
+
 function showFilter() {
   const [least, greatest] = [field("min-value"), field("max-value")];
   field("filter").addEventListener("change", () => {
     go({ values: field("filter").checked ? MOVING : "" });
   });
   for (const input of [least, greatest]) {
-    input.addEventListener("change", () => go({ values: `${least.value},${greatest.value}` }));
+    input.addEventListener("change", () => {
+      if (isReversed("min-value", "max-value"))
+        return complain("The first value is above the second, so the filter stays as it was.");
+      go({ values: `${least.value},${greatest.value}` });
+    });
   }
   follow(["values"], () => {
     field("filter").checked = state.values !== "";
@@ -114,9 +141,10 @@ function localTime(instant) {
 /** @param {AbortSignal} signal */
 async function listDatasets(signal) {
   await permit();
-  const catalog = /** @type {{datasets: {name: string}[]}} */ (
-    await ask("v1/datasets", {}, signal)
-  );
+  const catalog =
+    /** @type {{datasets: {name: string, tags?: import("./tag-filter.js").Tags}[]}} */ (
+      await ask("v1/datasets", {}, signal)
+    );
   const names = catalog.datasets.map((dataset) => dataset.name).sort();
   if (state.dataset && !names.includes(state.dataset)) names.push(state.dataset);
   const select = field("dataset");
@@ -129,4 +157,5 @@ async function listDatasets(signal) {
     update({ dataset: names.includes("speed") ? "speed" : (names[0] ?? "") });
   }
   select.value = state.dataset;
+  offerTags(catalog.datasets.find(({ name }) => name === state.dataset)?.tags ?? {});
 }

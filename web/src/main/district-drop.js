@@ -1,8 +1,9 @@
 // Takes a file of districts, dropped on the page or chosen in a dialog.
 import { aggregate, geoJsonBody } from "./api.js";
-import { keep, readDistricts } from "./district-file.js";
+import { keep, missingFile, readDistricts } from "./district-file.js";
 import { element, field } from "./dom.js";
-import { go, state, update } from "./state.js";
+import { chosenShape, KINDS } from "./shapes.js";
+import { follow, go, state, update } from "./state.js";
 
 export function takeDistrictFiles() {
   element("districts-open").addEventListener("click", () => field("districts-file").click());
@@ -22,10 +23,39 @@ export function takeDistrictFiles() {
     event.preventDefault();
     void take(event.dataTransfer.files[0]);
   });
+  follow(["file", ...KINDS], () => {
+    const broken = KINDS.some((kind) => state[kind]) && !chosenShape();
+    if (missingFile()) showProblem(`This view needs ${missingFile()}. Drop that file here.`);
+    else showProblem(broken ? "The shape in this link is cut off. Draw it again." : "");
+  });
   element("problem-close").addEventListener("click", () => {
     element("problem").hidden = true;
     element("districts-open").focus();
   });
+}
+
+/** @param {string} text */
+function showProblem(text) {
+  element("problem-text").textContent = text;
+  element("problem").hidden = !text;
+}
+
+/**
+ * The node checks the geometries before the map draws any. It is not sent the empty ones.
+ * @param {import("./district-file.js").District[]} districts
+ */
+async function check(districts) {
+  const body = await geoJsonBody(districts.map(({ feature }) => feature));
+  await aggregate(state.dataset, { body }, { from: 0, to: 0 }, new AbortController().signal).catch(
+    (/** @type {Error} */ error) => {
+      throw new Error(
+        error.message.replace(
+          /(?<=feature at index )\d+/,
+          (sent) => `${districts[Number(sent)]?.index}`,
+        ),
+      );
+    },
+  );
 }
 
 /** @param {File | undefined} given */
@@ -35,15 +65,18 @@ async function take(given) {
   try {
     if (!state.dataset) throw new Error("there is no dataset yet");
     const file = await readDistricts(given);
-    // The node checks the geometries before the map draws any.
-    const body = await geoJsonBody(file.districts.map(({ feature }) => feature));
-    await aggregate(state.dataset, { body }, { from: 0, to: 0 }, new AbortController().signal);
+    await check(file.districts);
     keep(file);
-    update({ file: "", district: "" });
-    go({ view: "map", file: file.name, map: "" });
+    if (file.id === state.file) {
+      // The view was waiting for it, so all that follows the file must look again.
+      update({ file: "" });
+      update({ view: "map", file: file.id });
+    } else {
+      go({ view: "map", file: file.id, district: "", map: "" });
+    }
   } catch (error) {
-    element("problem-text").textContent =
-      `${given.name} cannot be shown: ${error instanceof Error ? error.message : error}.`;
-    element("problem").hidden = false;
+    showProblem(
+      `${given.name} cannot be shown: ${error instanceof Error ? error.message : error}.`,
+    );
   }
 }

@@ -3,8 +3,9 @@ import { ask } from "./api.js";
 import { state } from "./state.js";
 
 /**
- * @typedef {{name: string, feature: GeoJSON.Feature}} District its feature has only a radius
- * @typedef {{name: string, districts: District[], note: string}} DistrictFile
+ * @typedef {{name: string, index: number, feature: GeoJSON.Feature}} District its index in the
+ *   file, and its feature with only the properties that the node reads
+ * @typedef {{id: string, name: string, districts: District[], note: string}} DistrictFile
  */
 
 const KEY = "gridfold-districts";
@@ -16,7 +17,7 @@ const WGS_84 = /CRS:?8[34]|WGS ?84$/i;
 let kept = JSON.parse(sessionStorage.getItem(KEY) ?? "null");
 
 /** The file that the URL names, if this tab has it. */
-export const chosenFile = () => (kept?.name === state.file ? kept : null);
+export const chosenFile = () => (kept?.id === state.file ? kept : null);
 
 export const chosenDistrict = () => chosenFile()?.districts[Number.parseInt(state.district)];
 
@@ -53,11 +54,18 @@ export async function readDistricts(file) {
   if (features.length === 0) throw new Error("it has no feature with a geometry");
 
   const key = namingProperty(features);
-  const districts = features.map(({ id, properties, geometry }, i) => {
+  const indexes = new Map(all.map((feature, i) => [feature, i]));
+  const districts = features.map((given, i) => {
+    const { id, properties, geometry } = given;
+    const where = nameOf(properties?.where).includes(":") ? properties?.where : undefined;
     const radius = properties?.radius ?? USUAL_RADIUS_METRES;
     /** @type {GeoJSON.Feature} */
-    const feature = { type: "Feature", properties: { radius }, geometry };
-    return { name: nameOf(properties?.[key]) || nameOf(id) || `Feature ${i + 1}`, feature };
+    const feature = { type: "Feature", properties: { radius, where }, geometry };
+    return {
+      name: nameOf(properties?.[key]) || nameOf(id) || `Feature ${i + 1}`,
+      index: indexes.get(given) ?? i,
+      feature,
+    };
   });
   const assumed = features.some(
     ({ properties, geometry }) => !properties?.radius && !/Polygon/.test(geometry.type),
@@ -68,8 +76,23 @@ export async function readDistricts(file) {
       ? `Left out for lack of a geometry: ${all.length - features.length}.`
       : "",
   ];
-  return { name: file.name, districts, note: notes.join(" ").trim() };
+  return { id: await idOf(file), name: file.name, districts, note: notes.join(" ").trim() };
 }
+
+/**
+ * Its name and a checksum, since a district's index means nothing in another file of that name.
+ * @param {File} file
+ */
+async function idOf(file) {
+  const sum = new Uint8Array(await file.arrayBuffer()).reduce(
+    (so, byte) => (31 * so + byte) >>> 0,
+    0,
+  );
+  return `${file.name}-${sum.toString(36)}`;
+}
+
+/** The name of a file that the URL names and this tab lacks, or nothing. */
+export const missingFile = () => (chosenFile() ? "" : state.file.replace(/-\w+$/, ""));
 
 /**
  * An empty geometry, as GDAL and PostGIS write one, counts as none.
@@ -107,7 +130,7 @@ const nameOf = (value) =>
 
 /**
  * A property called `name`; or else, of those with "name" in their key or else of all, the one
- * whose words best tell the features apart.
+ * whose words best tell the features apart. Whole numbers serve where no words do.
  * @param {GeoJSON.Feature[]} features
  */
 function namingProperty(features) {
@@ -115,14 +138,21 @@ function namingProperty(features) {
   const keys = [...new Set(sample.flatMap((properties) => Object.keys(properties)))].slice(0, 200);
   const counted = keys.map((key) => {
     const words = sample.map((all) => nameOf(all[key])).filter((text) => /\p{L}/u.test(text));
-    return { key, distinct: new Set(words).size };
+    const codes = sample.map((all) => nameOf(all[key])).filter((text) => /^\d+$/.test(text));
+    return { key, distinct: new Set(words).size, codes: new Set(codes).size };
   });
   const best = counted
-    .filter(({ distinct }) => distinct > 0)
+    .filter(({ distinct }) => distinct >= Math.min(2, sample.length))
     .sort((a, b) => b.distinct - a.distinct);
   return (
     keys.find((key) => /^name$/i.test(key)) ??
-    (best.find(({ key }) => /name/i.test(key)) ?? best[0])?.key ??
+    (
+      best.find(({ key }) => /name/i.test(key)) ??
+      best[0] ??
+      counted
+        .filter(({ codes }) => codes >= Math.min(2, sample.length))
+        .sort((a, b) => b.codes - a.codes)[0]
+    )?.key ??
     ""
   );
 }

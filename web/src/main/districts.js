@@ -16,6 +16,7 @@ const PERIOD_MILLIS = 2000;
 const BYTES_A_MILLI = 100;
 const EMPTY = "#566277";
 const THINNEST_ROAD_PIXELS = 3;
+const SMALLEST_MARK_PIXELS = 10;
 
 /** @param {number} index */
 const choose = (index) => go({ ...NO_REGION, district: `${index}` });
@@ -86,14 +87,14 @@ export function showDistricts(map) {
         .addTo(group),
     );
   });
-  follow(["file", ...READINGS], () => {
+  follow(["view", "file", "where", ...READINGS], () => {
     figures = [];
     paint();
   });
   follow(["district", "colour", "scale"], paint);
   map.on("zoomend", paint);
 
-  follow(["view", "file", ...READINGS], async (signal) => {
+  follow(["view", "file", "where", ...READINGS], async (signal) => {
     const file = chosenFile();
     if (!file || !state.dataset || state.view !== "map") return;
     const body = await geoJsonBody(file.districts.map(({ feature }) => feature));
@@ -102,7 +103,7 @@ export function showDistricts(map) {
     element("districts-note").textContent =
       `${figure(file.districts.length)} in all, renewed every ${Math.round(periodMillis / 1000)} s. ${file.note}`;
     void keepFresh("districts", periodMillis, signal, async (fresh) => {
-      const query = { ...timeBounds(), ...valueBounds() };
+      const query = { ...timeBounds(), ...valueBounds(), where: state.where };
       figures = (await aggregate(state.dataset, { body }, query, signal)).map(([all]) => all);
       paint();
       fresh();
@@ -155,10 +156,13 @@ function inSteps(geometry) {
 /** @type {(district: District, colour: string, chosen: boolean, map: L.Map) => L.PathOptions} */
 function styleOf({ feature }, colour, chosen, map) {
   const fill = { fillColor: colour, fillOpacity: colour === EMPTY ? 0.25 : 0.85 };
+  const width = 2 * pixels(Number(feature.properties?.radius), map.getCenter().lat, map);
+  if (/Point/.test(feature.geometry.type) && width < SMALLEST_MARK_PIXELS) {
+    return { ...fill, color: chosen ? "#fff" : colour, weight: SMALLEST_MARK_PIXELS - width };
+  }
   if (!/LineString|Collection/.test(feature.geometry.type)) {
     return { ...fill, color: chosen ? "#fff" : "#0c1118", weight: chosen ? 3 : 1 };
   }
-  const width = 2 * pixels(Number(feature.properties?.radius), map.getCenter().lat, map);
   return {
     ...fill,
     color: chosen ? "#fff" : colour,

@@ -3,7 +3,7 @@ import { element, field } from "./dom.js";
 import { outline } from "./outline.js";
 import { areaNear } from "./permit.js";
 import { choiceOf, fewestPoints, KINDS } from "./shapes.js";
-import { go } from "./state.js";
+import { follow, go } from "./state.js";
 
 /** @typedef {import("./shapes.js").Kind} Kind */
 
@@ -75,6 +75,8 @@ export function showDrawing(map) {
     const isAt = (other) =>
       other && map.project(other).distanceTo(map.project(point)) < NEAR_PIXELS;
     if (isAt(points.at(-1)) || (kind === "polygon" && isAt(points[0]))) return finish();
+    const across = points[0] && map.project(points[0]).subtract(map.project(point));
+    if (kind === "box" && across && Math.min(Math.abs(across.x), Math.abs(across.y)) < 1) return;
     points.push(point);
     show();
     if (isDragged(kind)) finish();
@@ -108,6 +110,7 @@ export function showDrawing(map) {
       if (kind) surface.focus();
     });
   }
+  follow(["dataset"], () => kind && take(null));
   element("draw-done").addEventListener("click", finish);
   element("draw-cancel").addEventListener("click", () => take(null));
   element("box-view").addEventListener("click", () => {

@@ -2,7 +2,7 @@
 import { measure } from "./colours.js";
 import { element, field, make, setText } from "./dom.js";
 import { figure, readings } from "./format.js";
-import { state } from "./state.js";
+import { follow, state } from "./state.js";
 
 /** @typedef {{name: string, figures: import("./api.js").Figures | undefined, colour: string}} Entry */
 
@@ -47,9 +47,21 @@ export function ranking(choose) {
       Array.from(rows.values(), (row) => row.item),
     );
     const more = ranked.length - rows.size;
-    setText(element("ranking-more"), more > 0 ? `${figure(more)} more: search by name.` : "");
+    setText(
+      element("ranking-more"),
+      more > 0 ? `${figure(more)} more: search by name.` : hint(ranked.length),
+    );
   }
 
+  /** @param {number} found */
+  function hint(found) {
+    if (found === 0) return "No name matches.";
+    return entries.every(({ figures }) => figures?.count === 0)
+      ? "None has readings. Try another time or filter."
+      : "";
+  }
+
+  follow(["file"], () => (field("ranking-search").value = ""));
   field("ranking-order").addEventListener("change", show);
   field("ranking-search").addEventListener("input", show);
   return (given) => {

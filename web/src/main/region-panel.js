@@ -17,18 +17,27 @@ import {
   timeBounds,
   valueBounds,
 } from "./state.js";
+import { hasTags } from "./tag-filter.js";
 
 const FIXED_PERIOD_MILLIS = 10_000;
 
+/** Sensors take a scan, so they are counted less often, and only among so many readings. */
+const SENSORS_PERIOD_MILLIS = 5000;
+const MOST_READINGS_BY_SENSOR = 2_000_000;
+
 export function showRegionPanel() {
-  follow(["view", ...READINGS, ...KINDS, "file", "district"], async (signal) => {
+  follow(["view", ...READINGS, ...KINDS, "where", "file", "district"], async (signal) => {
     const [shape, district] = [chosenShape(), chosenDistrict()];
     const region = shape ?? district;
     element("region").hidden = !region || !state.dataset;
     if (!region || !state.dataset || state.view !== "map") return;
     element("region-title").textContent =
       `${state.dataset} in ${"kind" in region ? `this ${region.kind}` : region.name}`;
-    element("region-size").textContent = [shape && sizeOf(shape), valueRange(valueBounds())]
+    element("region-size").textContent = [
+      shape && sizeOf(shape),
+      valueRange(valueBounds()),
+      state.where,
+    ]
       .filter(Boolean)
       .join(" · ");
     element("reach-label").hidden = shape?.kind !== "corridor";
@@ -36,15 +45,19 @@ export function showRegionPanel() {
     showRefusal("");
     showFigures(undefined);
     clearChart();
-    const place =
+    element("region-cars").hidden = true;
+    /** @type {import("./api.js").Place} */
+    const outline =
       "kind" in region ? await placeOf(region) : { body: await geoJsonBody([region.feature]) };
     if (signal.aborted) return;
+    const place = { ...outline, query: { ...outline.query, where: state.where } };
+    const showSensors = sensorFigures(place, signal);
     const seconds = LIVE_SECONDS.get(range());
     const showChart = regionChart(place, signal);
     const task = async () => {
       const [total] = await series(place, timeBounds(), signal);
       showFigures(total);
-      if (total) await showChart(total);
+      if (total) await Promise.all([showChart(total), showSensors(total)]);
     };
     const periodMillis = seconds
       ? 1000 * Math.min(Math.ceil(seconds / 600), 15)
@@ -66,6 +79,33 @@ export function showRegionPanel() {
     go(NO_REGION);
     element(shape ? `draw-${shape.kind}` : "ranking-order").focus();
   });
+}
+
+/**
+ * @param {import("./api.js").Place} place
+ * @param {AbortSignal} signal
+ * @returns {(total: import("./api.js").Window) => Promise<void>}
+ */
+function sensorFigures(place, signal) {
+  let dueAt = 0;
+  return async ({ count }) => {
+    const shown = hasTags() && count <= MOST_READINGS_BY_SENSOR;
+    if (shown && Date.now() >= dueAt) {
+      const [all] = await series(place, { ...timeBounds(), with: "sensors" }, signal).catch(
+        noneIfTooLarge,
+      );
+      dueAt = Date.now() + SENSORS_PERIOD_MILLIS;
+      setText(element("region-sensors"), figure(all?.sensors ?? null));
+      setText(element("region-median"), figure(all?.sensor_median ?? null));
+    }
+    element("region-cars").hidden = !shown;
+  };
+}
+
+/** @param {unknown} error */
+function noneIfTooLarge(error) {
+  if (error instanceof Refusal && error.status === 413) return [];
+  throw error;
 }
 
 /** @param {unknown} error */

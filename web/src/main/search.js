@@ -7,6 +7,13 @@ import { follow, go, range, READINGS, state, update } from "./state.js";
 
 const PERIOD_MILLIS = 3000;
 
+/** The time in which a search last found the readings. */
+let foundTime = "";
+
+const chosenTime = () => [state.dataset, state.range, state.from, state.to].join();
+
+export const pageChoseTime = () => foundTime === chosenTime();
+
 /**
  * @param {(bounds: L.LatLngBounds) => void} moveTo
  * @param {() => L.LatLngBounds | null} districtBounds
@@ -26,7 +33,10 @@ export function showSearch(moveTo, districtBounds) {
     const found = await findPlace(signal);
     if (!found && (asked || !state.range)) {
       const time = range() === "between" ? await findTime(signal) : { range: "all" };
-      if (time) update(time);
+      if (time) {
+        update(time);
+        foundTime = chosenTime();
+      }
     }
     signal.throwIfAborted();
     const target = asked ? (found ?? areaNear(0)) : (areaNear(0) ?? found);

@@ -41,7 +41,7 @@ export function chosenShape() {
     );
   }
   if (first && second && kind === "box" && second.lng < first.lng) second.lng += 360;
-  return points.length < fewestPoints(kind) ? null : { kind, points, metres };
+  return points.length < fewestPoints(kind) || given.length % 2 ? null : { kind, points, metres };
 }
 
 /** @type {(shape: Shape) => [centre: L.LatLng, metres: number]} */

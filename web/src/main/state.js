@@ -12,6 +12,8 @@ const DEFAULTS = {
   map: "",
   /** least,greatest: the values that count. Either may be empty. */
   values: "",
+  /** The tags that count in a region or a file, as the API takes them. */
+  where: "",
   /** low,high: the ends of the colours. Empty if they follow the view. */
   scale: "",
   /** west,south,east,north */
@@ -22,7 +24,7 @@ const DEFAULTS = {
   polygon: "",
   /** metres,longitude,latitude,... */
   corridor: "",
-  /** The name of the dropped file, which only this tab has. */
+  /** The id of the dropped file, which only this tab has. */
   file: "",
   /** The index of a feature in that file. */
   district: "",

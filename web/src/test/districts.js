@@ -109,6 +109,70 @@ export function testDistricts() {
     },
   );
 
+  pageTest("roads are filtered by direction and class, and show their cars", async (visit) => {
+    const at = `${url}/v1/datasets/roads`;
+    await fetch(`${at}/tags`, {
+      method: "PUT",
+      body: '{"heading": "angle", "class": ["car", "truck"]}',
+    });
+    const rows = ["a,12,90,car", "a,14,90,car", "b,110,270,car", "c,80,270,truck"].map(
+      (row) => `${row},${Date.now() - 1000},50.02,10.01\n`,
+    );
+    await fetch(`${at}/readings`, {
+      method: "POST",
+      headers: { "Content-Type": "text/csv" },
+      body: `sensor,value,heading,class,time,lat,lon\n${rows.join("")}`,
+    });
+    const page = await visit(`${url}/#dataset=roads`);
+    const file = JSON.stringify({ type: "FeatureCollection", features: FEATURES });
+    await drop(page, file);
+    await shows(page, "#ranking", "Ring road4 readings54");
+    await page.click("#ranking button");
+    await shows(page, "#region-cars", /Sensors\s*3\s*Their median\s*80/);
+    await page.selectOption("#tags [name=heading]", "East");
+    await shows(page, "#ranking", "Ring road2 readings13");
+    await shows(page, "#region-cars", /Sensors\s*1\s*Their median\s*13/);
+    await page.selectOption("#tags [name=class]", "truck");
+    await shows(page, "#ranking-more", "None has readings");
+    await page.selectOption("#tags [name=heading]", "West");
+
+    const other = await visit(page.url());
+    await shows(other, "#problem", "This view needs wards.geojson.");
+    await drop(other, file);
+    await shows(other, "#region-avg", /^80$/);
+    assert.ok(await other.isHidden("#problem"));
+  });
+
+  pageTest("numbers name districts, and a second file starts afresh", async (visit) => {
+    const page = await visit(url + BERLIN);
+    /** @param {(object | null)[]} geometries */
+    const zips = (...geometries) =>
+      JSON.stringify({
+        type: "FeatureCollection",
+        features: geometries.map((geometry, i) => ({
+          type: "Feature",
+          properties: { created_by: "GIS", plz: 10115 + i },
+          geometry,
+        })),
+      });
+    await drop(page, zips(square(1), square(2)));
+    await ranks(page, ["10115", "10116"]);
+    await page.fill("#ranking-search", "x");
+    await shows(page, "#ranking-more", "No name matches");
+    await drop(page, zips(null, square(1), square(2)));
+    await ranks(page, ["10116", "10117"]);
+    await page.goBack();
+    await shows(page, "#problem", "This view needs wards.geojson.");
+    await drop(page, zips(null, null, square(1), { type: "Polygon", coordinates: [[[1, 99]]] }));
+    await shows(page, "#problem", "index 3");
+    await page.check("#filter");
+    await page.fill("#max-value", "1");
+    await page.press("#max-value", "Tab");
+    await shows(page, "#controls-problem", "above the second");
+    await shows(page, "#freshness", "Live");
+    await shows(await visit(`${url}/#dataset=speed&polygon=13,52,14`), "#problem", "cut off");
+  });
+
   pageTest("a file that cannot be shown is refused with the cause", async (visit) => {
     const page = await visit(url + BERLIN);
     for (const [text, cause] of /** @type {const} */ ([
