@@ -1,5 +1,8 @@
 package io.gridfold.breakdown;
 
+import static io.gridfold.breakdown.Tallies.KEY;
+import static io.gridfold.breakdown.Tallies.SUMMED;
+
 import io.gridfold.reading.Breakdown;
 import io.gridfold.reading.SensorNames;
 import io.gridfold.reading.Totals;
@@ -8,7 +11,10 @@ import io.gridfold.walk.Column;
 import io.gridfold.walk.Marks;
 import io.gridfold.walk.RowChunk;
 import io.gridfold.walk.Visitor;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,41 +25,43 @@ public final class BreakdownVisitor implements Visitor {
   /** With the tables' indexes and spare room, and the packed copy. */
   public static final int HEAP_BYTES_A_WORD = 32;
 
+  /** Few of the usual thousand values then share a slot, which would cost a mispredicted branch. */
+  private static final int VALUE_SLOTS = 16_384;
+
   /** A cell's sensors have neighbouring codes, and seldom more than so many. */
-  private static final int RECENT = 8_192;
+  private static final int RECENT = 16_384;
 
   private static final int[] NO_OFFSETS = new int[RowChunk.MOST_ROWS];
 
   private final Breakdown asked;
   private final Totals totals;
-  private final Tallies byValue = new Tallies(Tallies.COUNTED);
-  private final Tallies bySensor = new Tallies(Tallies.SUMMED);
+  private final Tallies byValue;
+
+  /** A key is the place of some names among the sources, followed by a code of theirs. */
+  private Tallies byCode = new Tallies(SUMMED, Tallies.FEW_SLOTS);
+
+  /** The same by distinct id, to which they move at the end, or when they grow large. */
+  private final Tallies bySensor = new Tallies(SUMMED, Tallies.FEW_SLOTS);
+
   private final DistinctSensors sensors = new DistinctSensors();
+  private final List<SensorNames> sources = new ArrayList<>();
+  private final IdentityHashMap<SensorNames, Integer> placesOfSources = new IdentityHashMap<>();
 
-  /** Numbers each structure's codes, from 1. */
-  private final IdentityHashMap<SensorNames, Integer> numberings = new IdentityHashMap<>();
-
-  /**
-   * By a code's low bits: its numbering followed by the code, and the entry that it was last added
-   * to.
-   */
-  private final long[] recentCodes;
-
+  /** By a code's low bits, the entry that was last added to. */
   private final int[] recentEntries;
 
   /** What has been read of the chunk in hand. */
   private long @Nullable [] values;
 
-  private @Nullable SensorNames names;
   private final int[] codes;
-  private long numbering;
+  private long source;
   private boolean full;
 
   public BreakdownVisitor(int buckets, Breakdown asked) {
     this.asked = asked;
     totals = new Totals(buckets);
-    recentCodes = new long[asked.bySensor() ? RECENT : 0];
-    recentEntries = new int[recentCodes.length];
+    byValue = new Tallies(Tallies.COUNTED, asked.byValue() ? VALUE_SLOTS : Tallies.FEW_SLOTS);
+    recentEntries = new int[asked.bySensor() ? RECENT : 0];
     codes = new int[asked.bySensor() ? RowChunk.MOST_ROWS : 0];
   }
 
@@ -70,7 +78,6 @@ public final class BreakdownVisitor implements Visitor {
   @Override
   public void beginChunk() {
     values = null;
-    names = null;
   }
 
   @Override
@@ -97,34 +104,41 @@ public final class BreakdownVisitor implements Visitor {
         if (asked.byValue()) {
           byValue.addCount(byValue.entry(bucket, valuesE6[row]), 1);
         }
-        if (names != null) {
-          bySensor.add(entryOf(names, codes[row], bucket), 1, valuesE6[row] >> 63, valuesE6[row]);
+        if (asked.bySensor()) {
+          byCode.add(entryOf(codes[row], bucket), 1, valuesE6[row] >> 63, valuesE6[row]);
         }
       }
     }
-    full = (long) byValue.used() + bySensor.used() + sensors.words() > asked.mostWords();
+    if (byCode.used() > asked.mostWords() / 4) {
+      name();
+    }
+    full = isTooLong();
+  }
+
+  private boolean isTooLong() {
+    return (long) byValue.used() + bySensor.used() + sensors.words() > asked.mostWords();
   }
 
   private long[] read(RowChunk chunk) {
     if (asked.bySensor()) {
-      names = chunk.readSensors(codes);
-      numbering =
-          (long) numberings.computeIfAbsent(names, _ -> numberings.size() + 1) << Integer.SIZE;
+      SensorNames names = chunk.readSensors(codes);
+      source = placesOfSources.computeIfAbsent(names, _ -> sources.size());
+      if (source == sources.size()) {
+        sources.add(names);
+      }
     }
     values = chunk.read(Column.VALUE);
     return values;
   }
 
-  private int entryOf(SensorNames theirs, int code, int bucket) {
-    int slot = code & (RECENT - 1);
-    int entry = recentEntries[slot];
-    if (recentCodes[slot] != numbering + code) {
-      recentCodes[slot] = numbering + code;
-      entry = bySensor.entry(bucket, sensors.code(theirs, code));
-    } else if (Tallies.bucket(bySensor.words(), entry) != bucket) {
-      entry = bySensor.entry(bucket, bySensor.words()[entry + Tallies.KEY]);
+  private int entryOf(int code, int bucket) {
+    long key = source << Integer.SIZE | Integer.toUnsignedLong(code);
+    int entry = recentEntries[code & (RECENT - 1)];
+    long[] words = byCode.words();
+    if (words[entry + KEY] != key || Tallies.bucket(words, entry) != bucket || byCode.used() == 0) {
+      entry = byCode.entry(bucket, key);
+      recentEntries[code & (RECENT - 1)] = entry;
     }
-    recentEntries[slot] = entry;
     return entry;
   }
 
@@ -135,8 +149,38 @@ public final class BreakdownVisitor implements Visitor {
 
   /** For {@link TileTallies}. */
   public long[] pack() {
-    return full
+    name();
+    return isTooLong()
         ? TileTallies.packTotals(totals)
         : TileTallies.pack(totals, byValue, bySensor, sensors);
+  }
+
+  /** Reads the codes' ids, each once and in the order of their files. */
+  private void name() {
+    long[] words = byCode.words();
+    long[] keys = new long[byCode.used() / SUMMED];
+    Arrays.setAll(keys, at -> words[SUMMED * at + KEY]);
+    Arrays.sort(keys);
+    int[] numbers = new int[keys.length];
+    int distinct = 0;
+    for (long key : keys) {
+      if (distinct == 0 || key != keys[distinct - 1]) {
+        numbers[distinct] = (int) key;
+        keys[distinct++] = key;
+      }
+    }
+    for (int from = 0, until = 0; from < distinct; from = until) {
+      int place = (int) (keys[from] >> Integer.SIZE);
+      while (until < distinct && keys[until] >> Integer.SIZE == place) {
+        until++;
+      }
+      sensors.number(sources.get(place), numbers, from, until);
+    }
+    for (int entry = 0; entry < byCode.used(); entry += SUMMED) {
+      int number = numbers[Arrays.binarySearch(keys, 0, distinct, words[entry + KEY])];
+      bySensor.add(bySensor.entry(Tallies.bucket(words, entry), number), words, entry);
+    }
+    byCode = new Tallies(SUMMED, Tallies.FEW_SLOTS);
+    Arrays.fill(recentEntries, 0);
   }
 }

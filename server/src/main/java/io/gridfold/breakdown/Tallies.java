@@ -18,14 +18,18 @@ final class Tallies {
 
   static final int SUMMED = 4;
 
+  static final int FEW_SLOTS = 64;
+
   private final int width;
   private long[] words = new long[64];
   private int used;
 
   /** Each entry plus one, by its hash. At most half are taken. */
-  private int[] slots = new int[64];
+  private int[] slots;
 
-  Tallies(int width) {
+  /** It begins with so many slots, a power of two. */
+  Tallies(int width, int firstSlots) {
+    slots = new int[firstSlots];
     this.width = width;
   }
 
@@ -90,6 +94,11 @@ final class Tallies {
     words[entry + SUM_LOW] += low;
     words[entry + SUM_HIGH] +=
         high + (Long.compareUnsigned(words[entry + SUM_LOW], low) < 0 ? 1 : 0);
+  }
+
+  /** Adds the count and the sum of an entry among other words. */
+  void add(int entry, long[] others, int other) {
+    add(entry, count(others, other), others[other + SUM_HIGH], others[other + SUM_LOW]);
   }
 
   /** Copies the entries in order of bucket, of which there are so many. */

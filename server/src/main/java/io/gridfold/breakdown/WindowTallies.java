@@ -36,7 +36,7 @@ public record WindowTallies(List<TileTallies> tiles, int fromBucket, int untilBu
   public record MiddleSensor(int sensors, BigInteger sumE6, long count) {}
 
   public Distribution distribution() {
-    var all = new Tallies(COUNTED);
+    var all = new Tallies(COUNTED, Tallies.FEW_SLOTS);
     for (TileTallies tile : tiles) {
       int end = tile.first(tile.valuesAt, tile.sensorsAt, COUNTED, untilBucket);
       for (int at = tile.first(tile.valuesAt, end, COUNTED, fromBucket); at < end; at += COUNTED) {
@@ -56,14 +56,18 @@ public record WindowTallies(List<TileTallies> tiles, int fromBucket, int untilBu
 
   /** The window must have a reading. */
   public MiddleSensor middleSensor() {
-    var all = new Tallies(SUMMED);
+    var all = new Tallies(SUMMED, Tallies.FEW_SLOTS);
     var sensors = new DistinctSensors();
     for (TileTallies tile : tiles) {
       long[] words = tile.words;
       int end = tile.first(tile.sensorsAt, tile.idsAt, SUMMED, untilBucket);
-      for (int at = tile.first(tile.sensorsAt, end, SUMMED, fromBucket); at < end; at += SUMMED) {
-        int entry = all.entry(0, sensors.code(tile, (int) words[at + KEY]));
-        all.add(entry, Tallies.count(words, at), words[at + SUM_HIGH], words[at + SUM_LOW]);
+      int first = tile.first(tile.sensorsAt, end, SUMMED, fromBucket);
+      int[] numbers = new int[(end - first) / SUMMED];
+      Arrays.setAll(numbers, at -> (int) words[first + SUMMED * at + KEY]);
+      sensors.number(tile, numbers, 0, numbers.length);
+      for (int at = first; at < end; at += SUMMED) {
+        int entry = all.entry(0, numbers[(at - first) / SUMMED]);
+        all.add(entry, words, at);
       }
     }
     int entry = SUMMED * middle(all.words(), all.used() / SUMMED);

@@ -100,15 +100,24 @@ record Dictionary(Image image, int size, int directoryOffset) implements SensorN
 
   @Override
   public int id(int code, byte[] into, int at) {
-    Reader reader = Scratch.get().sensor;
-    reader.seek(this, code);
-    System.arraycopy(reader.bytes(), reader.from(), into, at, reader.length());
-    return reader.length();
+    return paged().read(code, into, at);
+  }
+
+  @Override
+  public void ids(int[] codes, int count, byte[] into, int[] offsets) {
+    UnpackedRows.Ids paged = paged();
+    for (int i = 0; i < count; i++) {
+      offsets[i + 1] = offsets[i] + paged.read(codes[i], into, offsets[i]);
+    }
   }
 
   /** For a pass over many, which reads each page once. */
   UnpackedRows.Ids inOrder() {
     announce();
+    return paged();
+  }
+
+  private UnpackedRows.Ids paged() {
     return new UnpackedRows.Ids() {
       private final Reader reader = new Reader();
       private int page = -1;

@@ -28,6 +28,9 @@ final class BlockPool {
 
   final long capacityBytes;
 
+  /** On the heap. Like the pool, it is shared by all of a node's slabs. */
+  final LeafSensors.Recent sensors;
+
   private final TreeMap<Long, Block> holes = new TreeMap<>();
   private final TreeSet<Block> bySize =
       new TreeSet<>(Comparator.comparingLong(Block::bytes).thenComparingLong(Block::address));
@@ -41,6 +44,11 @@ final class BlockPool {
   private long peakBytes;
 
   BlockPool(long capacityBytes) {
+    this(capacityBytes, 0);
+  }
+
+  BlockPool(long capacityBytes, long sensorHeapBytes) {
+    sensors = new LeafSensors.Recent(sensorHeapBytes);
     this.capacityBytes = capacityBytes & -Memory.LINE_BYTES;
   }
 

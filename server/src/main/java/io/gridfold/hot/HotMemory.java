@@ -99,7 +99,7 @@ public final class HotMemory {
   public HotMemory(Executor background, long mostPoolBytes, long mostHeapBytes, Meters meters) {
     this.background = background;
     this.mostHeapBytes = mostHeapBytes;
-    pool = new BlockPool(mostPoolBytes);
+    pool = new BlockPool(mostPoolBytes, mostHeapBytes / 8);
     usableBytes = pool.capacityBytes;
     counters =
         new Counters(

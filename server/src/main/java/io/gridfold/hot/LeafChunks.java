@@ -1,11 +1,14 @@
 package io.gridfold.hot;
 
 import io.gridfold.env.Turn;
+import io.gridfold.reading.SensorNames;
 import io.gridfold.walk.Cell;
 import io.gridfold.walk.Column;
 import io.gridfold.walk.Marks;
 import io.gridfold.walk.Walk;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of leaves that a walk must read. They wait until there are many, so that their memory is
@@ -17,6 +20,7 @@ final class LeafChunks {
 
   /** A row's time is known only as far as the spans go. */
   private final class LeafChunk extends SlabChunk {
+    private int leaf;
     private int leafInCell;
     private int firstRank;
 
@@ -31,6 +35,13 @@ final class LeafChunks {
       } else {
         super.markBelow(column, limit, marks);
       }
+    }
+
+    @Override
+    public SensorNames readSensors(int[] codes) {
+      LeafSensors own = Objects.requireNonNull(sensors);
+      own.read(leaf, firstRank + firstRow(), rows() - firstRow(), codes, firstRow());
+      return own;
     }
 
     @Override
@@ -52,6 +63,7 @@ final class LeafChunks {
   private final Lines lines = new Lines();
   private final LeafChunk[] chunks = new LeafChunk[MOST];
   private int size;
+  private @Nullable LeafSensors sensors;
 
   LeafChunks(SlabSpans spans, LeafRanks ranks) {
     this.spans = spans;
@@ -66,6 +78,14 @@ final class LeafChunks {
     for (LeafChunk chunk : chunks) {
       chunk.space = next;
     }
+  }
+
+  /** Says what gives the next leaves' sensors, if the walk reads those. */
+  void useSensors(@Nullable LeafSensors next) {
+    if (sensors != null) {
+      sensors.end();
+    }
+    sensors = next;
   }
 
   /** Forgets whatever an abandoned walk has left. */
@@ -86,6 +106,7 @@ final class LeafChunks {
           from < until;
           from += SlabChunk.MOST_OPENED) {
         LeafChunk chunk = chunks[size++];
+        chunk.leaf = leaf;
         chunk.leafInCell = leafInCell;
         chunk.firstRank = SlabChunk.aligned(from);
         chunk.open(slab, leaf, from, Math.min(until, from + SlabChunk.MOST_OPENED));

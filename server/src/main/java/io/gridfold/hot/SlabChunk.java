@@ -3,7 +3,6 @@ package io.gridfold.hot;
 import io.gridfold.kernel.Kernels;
 import io.gridfold.kernel.Packed;
 import io.gridfold.kernel.PackedKernels;
-import io.gridfold.reading.SensorNames;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Points;
 import io.gridfold.walk.Column;
@@ -11,7 +10,7 @@ import io.gridfold.walk.Marks;
 import io.gridfold.walk.RowChunk;
 
 /** A range of a slab's rows, which are tested and added up where they lie. One thread uses it. */
-class SlabChunk extends RowChunk {
+abstract class SlabChunk extends RowChunk {
   /** The most rows that it can be opened on, wherever they begin. */
   static final int MOST_OPENED = MOST_ROWS - Packed.ALIGNED_ROWS;
 
@@ -111,11 +110,6 @@ class SlabChunk extends RowChunk {
     } else {
       Kernels.packed().markBelow(readable(Stripes.TAGS), held, rows(), limit, marks);
     }
-  }
-
-  @Override
-  public final SensorNames readSensors(int[] codes) {
-    throw new IllegalStateException("a leaf holds no sensors, so a SlabScan must read them");
   }
 
   @Override

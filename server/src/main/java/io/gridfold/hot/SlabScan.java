@@ -7,7 +7,6 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.SensorNames;
 import io.gridfold.walk.RowChunk;
 import io.gridfold.walk.Walk;
 import java.util.Arrays;
@@ -19,7 +18,7 @@ import java.util.function.Consumer;
  * leaf come next and when they are. Between batches it keeps only ranks, which mean the same in
  * memory and in every file. One thread uses it at a time.
  */
-public final class SlabScan implements SensorNames {
+public final class SlabScan {
   private static final int MOST_ROWS = 32_000;
 
   /** The batch, in arrays that the next one overwrites. */
@@ -118,7 +117,6 @@ public final class SlabScan implements SensorNames {
   }
 
   /** Copies the id of one of the {@link #sensors} of any batch, and returns its length. */
-  @Override
   public int id(int code, byte[] into, int at) {
     try (var access = open()) {
       return access.readId(code, into, at);
@@ -136,6 +134,7 @@ public final class SlabScan implements SensorNames {
   /** Gives a walk all the rows, with every column that it knows. */
   void offer(Walk walk) {
     withSensors = walk.readsSensors();
+    var names = new LeafSensors(version, firstBin, endBin);
     int[] listed = new int[RowChunk.MOST_ROWS];
     int[] noText = new int[times.length + 1];
     while (next()) {
@@ -144,7 +143,7 @@ public final class SlabScan implements SensorNames {
         for (int i = 0; i < listed.length; i++) {
           listed[i] = first + i;
         }
-        walk.scan(rows, listed, Math.min(listed.length, size - first), at -> sensors[at], this);
+        walk.scan(rows, listed, Math.min(listed.length, size - first), at -> sensors[at], names);
         Turn.giveWay();
       }
     }

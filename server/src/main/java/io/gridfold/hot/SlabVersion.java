@@ -41,6 +41,9 @@ public final class SlabVersion {
     }
   }
 
+  /** Stands for it in a cache, which must not keep its ids and files. */
+  final Object identity = new Object();
+
   final StoredSlab stored;
   final int firstBin;
   final int endBin;
@@ -170,11 +173,13 @@ public final class SlabVersion {
     if (first >= end || walk.box().isEmpty() || !place.overlaps(walk.place())) {
       return;
     }
-    if (!Slab.serves(walk)) {
+    if (!Slab.servesWithSensors(walk)) {
       columns(walk.box()).offer(walk);
       return;
     }
     scratch.lines.seen += box == null ? 0 : stored.kind().caches().boxes().touch(box);
+    LeafSensors sensors = walk.readsSensors() ? new LeafSensors(this, first, end) : null;
+    scratch.chunks.useSensors(sensors);
     try (var access = new SlabAccess(this)) {
       for (int bin = first; bin < end; ) {
         Slab.View view = access.view(bin);
@@ -183,6 +188,7 @@ public final class SlabVersion {
       }
     } finally {
       scratch.read(Space.MEMORY);
+      scratch.chunks.useSensors(null);
     }
   }
 

@@ -104,7 +104,7 @@ record Version(
       for (int at = 0; at < bounds.length; at += 2) {
         offer(walk.during(bounds[at], bounds[at + 1]));
       }
-      return visitor.pack();
+      return segments.read(visitor::pack);
     }
     var totals = new Totals(buckets.count());
     aggregate(clip, buckets, totals);

@@ -22,6 +22,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -281,8 +284,8 @@ class RouterIT {
 
   @Test
   void aMotorwayThatIsJammedOneWayAndAStreetWithAParkedCarGiveTheirTrueSpeeds() {
-    declare("roads", TAGS);
-    try (BatchWriter writer = client.writer("roads")) {
+    declare("trial", TAGS);
+    try (BatchWriter writer = client.writer("trial")) {
       drive(writer, "jammed", 37, 27, 13.0, 2, 12.1);
       drive(writer, "free", 105, 4, 13.0, 182, 109.2);
       drive(writer, "passing", 8, 4, 13.1, 90, 46.3);
@@ -300,13 +303,50 @@ class RouterIT {
                 road.formatted("heading:135..225", 13.0),
                 road.formatted("heading:45..135", 13.1));
     RegionAnswers answers =
-        client.aggregate(Query.of("roads").where("class:car").withSensors(), roads);
+        client.aggregate(Query.of("trial").where("class:car").withSensors(), roads);
     assertEquals(
         List.of("37 12.1", "105 109.2", "9 46.3"),
         answers.regions().stream()
             .map(one -> one.windows().getFirst())
             .map(one -> one.sensors() + " " + one.sensorMedian())
             .toList());
+  }
+
+  @Test
+  void theManualsExamplesPrintWhatItShows() throws Exception {
+    Matcher block =
+        Pattern.compile("(?s)```(sh|text)\n(.*?)```")
+            .matcher(Files.readString(Path.of("../docs/routing.md")));
+    int compared = 0;
+    for (String printed = ""; block.find(); ) {
+      if (block.group(1).equals("text")) {
+        assertEquals(block.group(2), printed);
+        compared++;
+      } else {
+        var shell = new ProcessBuilder("sh", "-ec", block.group(2));
+        shell.environment().put("GRIDFOLD", cluster.url(0));
+        printed = Gridfold.run(shell, "").succeeded();
+      }
+    }
+    assertEquals(2, compared);
+  }
+
+  @Test
+  void recoverSavesTheTags(@TempDir Path other) throws Exception {
+    String folder;
+    try (var lone = TestCluster.start(Files.createDirectory(other.resolve("lone")), 1)) {
+      var own = io.gridfold.client.Gridfold.at(List.of(lone.url(0))).build();
+      own.request("PUT", "/v1/datasets/saved/tags", TAGS);
+      own.write(
+          "saved",
+          "text/csv",
+          EIGHT.getBytes(UTF_8),
+          Map.of("tag.heading", "bearing", "unknown", "-1"));
+      folder = lone.node(0).dir();
+    }
+    Gridfold.run("recover", folder, "--yes", "--output", other.resolve("saved.backup")).succeeded();
+    run("restore", other.resolve("saved.backup"));
+    assertEquals(readings("speed"), readings("saved"));
   }
 
   private static void drive(

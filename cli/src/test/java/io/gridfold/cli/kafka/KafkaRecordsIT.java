@@ -82,6 +82,22 @@ class KafkaRecordsIT extends KafkaFixture {
   }
 
   @Test
+  void recordsCarryTheDatasetsTags() throws Exception {
+    createTopic("tagged");
+    io.gridfold.client.Gridfold.at(List.of(live.url(0)))
+        .build()
+        .request("PUT", "/v1/datasets/tagged/tags", "{\"heading\":\"angle\",\"class\":[\"car\"]}");
+    String line = "cars,sensor=a,class=car lat=1,lon=2,value=7,bearing=92.6 1600000000000000000";
+    sendText("tagged", line, line.replace("=car", "=bus"));
+    assertEquals(
+        "Ingested 1 reading from 2 records; 1 bad record.\n",
+        toEnd(live, "tagged", "--tag=heading=bearing").succeeded());
+    assertEquals(
+        "a,2020-09-13T12:26:40.000Z,1,2,7,93,car",
+        live.get(0, "/v1/datasets/tagged/readings").body().lines().toList().getLast());
+  }
+
+  @Test
   void lineProtocolNeedsNoTag() throws Exception {
     createTopic("bare");
     sendText("bare", "cars sensor=\"a\",lat=1,lon=2,value=7 1600000000000000000");
