@@ -52,7 +52,7 @@ The simulated test did not show it, since its writes never pause. A flow that ow
 ## Late rows inside live requests
 
 A request is as urgent as the newest of its sampled rows, so step 4 never holds late rows that travel with current ones. Each pass must then be followed by another, for the rows that came meanwhile.
-This was at first only reasoned. The simulation shows it, and it is still open. It has not been run on real nodes, where the default pace is 200 MB a second.
+This was at first only reasoned. The simulation shows it, and [unpaced later passes](steps-in-flight.md#late-rows-that-outran-a-repair) have since closed it. It has not been run on real nodes, where the default pace is 200 MB a second.
 
 A tile of 100 rows lost a replica, with a pace of 4 KiB a second and a buffer of 8 KiB. A request of 20 current rows came every 400 ms. Each line is one run of one seed.
 
@@ -86,7 +86,6 @@ Its first version then failed the final check of health, which allows 60 s. The 
 
 ## What is left
 
-- [Late rows inside live requests](#late-rows-inside-live-requests) can keep a copy from ending. It is a known issue, and `lateRowsInsideLiveRequestsDoNotOutrunIt` is expected to fail.
 - If a trim passes a late row just while the finished copy is verified, the copy begins again.
 - A node that can never keep up with the feed closes each of its live tiles once each time that it is outrun, which takes half a buffer at least.
 - [A tile with one copy left](bugs/one-tile-holds-the-buffer.md) still holds the buffer. I had hoped that closing would mend it. But the chunks that were written before are its second copy, and must stay until a copy has been made.
