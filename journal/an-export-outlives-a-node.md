@@ -37,3 +37,4 @@ So the header goes out a byte at a time, which lasts eight minutes and changes n
 
 - The first test of the spill looked for its file among the mapped ones, and the simulated disk lists only those with names. It now reads a counter.
 - The empty lines would have kept `export -o` from recognising its own earlier file. That was found by reading.
+- Sections were a quarter of `tile-max-rows` at most, and each ends a page. With tiles of 500 rows over a link of half a second, the sparse export's trial took 721 s. A section now has a few pages' rows at least, and it takes 135 s.

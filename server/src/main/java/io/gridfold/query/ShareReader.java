@@ -123,8 +123,11 @@ final class ShareReader {
   /** Sections cut through leaves, so they are larger where few rows or none are remembered. */
   private long sectionRows() {
     int factor = scan.sensor() != null ? 64 : scan.mayRepeat() ? 8 : 1;
-    return Math.min(
-        Math.ceilDiv(context.tuning().tileMaxRows(), 4), (long) factor * SentRows.MOST_ROWS);
+    // Each ends a page, so none is smaller than a few.
+    long rows =
+        Math.max(
+            Math.ceilDiv(context.tuning().tileMaxRows(), 4), context.tuning().pageBytes() / 16);
+    return Math.min(rows, (long) factor * SentRows.MOST_ROWS);
   }
 
   private void onReply(@Nullable ScanPage reply, int tries) {
