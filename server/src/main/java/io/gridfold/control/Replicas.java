@@ -122,7 +122,7 @@ final class Replicas implements Policy {
       if (node != null
           && (staying.size() < wanted
               || plan.placement.spread(with(staying, node)) > plan.placement.spread(staying))) {
-        plan.addIncoming(tile, List.of(node));
+        plan.addIncoming(tile, repairers(plan, tile, staying, node));
         return;
       }
     }
@@ -144,6 +144,17 @@ final class Replicas implements Policy {
         && !isOutgrown(plan, tile)) {
       addReaders(plan, tile);
     }
+  }
+
+  /** A tile that has lost two replicas gets both copies at once, each at its own node's pace. */
+  private static List<NodeId> repairers(
+      MovePlan plan, Tile tile, List<NodeId> staying, NodeId first) {
+    int lost = Math.min(plan.copies, tile.replicas().size()) - staying.size();
+    NodeId second =
+        lost > 1 && tile.incoming().isEmpty()
+            ? plan.candidate(tile, with(staying, first), Placement.RESERVES_AFTER_REPAIR)
+            : null;
+    return second == null ? List.of(first) : List.of(first, second);
   }
 
   private List<NodeId> able(MovePlan plan, Tile tile, List<NodeId> staying) {
