@@ -49,3 +49,9 @@ If a twelfth of a day's 35 billion rows lie in such files, that projects to 43 s
 
 Three nodes of 1g took a feed with one reading in twenty up to five hours late. The first backup was killed, and the second topped up five of its six parts. One node was killed about as that ended, and three more backups followed.
 A restore into one node gave the same 2,847,000 rows as the source's export. It had read 2,853,128, so 0.2% were repeats. A limit on the size of files, standing in for a full disk, gave exit status 1 and no manifest.
+
+## What an independent test found
+
+- `--full` dropped the older objects of every hour after the horizon. Once a horizon has fallen, the cluster lacks some of those hours, so that deleted the archive. It now gives up only damaged objects.
+- A retention that was shortened and lifted between two backups left the dropped readings in the newer one. A part's stream now lists the fallen horizons.
+- Still open: a restored cluster's dataset inherits the older readings by its name, even if it was deleted and made again before that cluster's first backup. Nothing records which dataset a restore made.

@@ -47,8 +47,18 @@ public interface Service extends Changes {
    *
    * @param retentionMillis 0 keeps everything
    * @param horizonMillis readings before this time have been dropped
+   * @param fallenHorizons the higher ones that it has had, by numbers that rise with each fall
    */
-  record DatasetInfo(String name, long retentionMillis, long horizonMillis, Tags tags) {
+  record DatasetInfo(
+      String name,
+      long retentionMillis,
+      long horizonMillis,
+      Tags tags,
+      Map<Integer, Long> fallenHorizons) {
+    public DatasetInfo(String name, long retentionMillis, long horizonMillis, Tags tags) {
+      this(name, retentionMillis, horizonMillis, tags, Map.of());
+    }
+
     public DatasetInfo(String name, long retentionMillis, long horizonMillis) {
       this(name, retentionMillis, horizonMillis, Tags.NONE);
     }

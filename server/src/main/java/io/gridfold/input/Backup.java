@@ -24,8 +24,8 @@ public final class Backup {
   static final byte PAGE = 'P';
 
   /**
-   * Only in a part of a backup, just before the catalog: each dataset's 32-bit id, in the catalog's
-   * order. So no part is taken for a whole backup.
+   * Only in a part of a backup, just before the catalog: each dataset's 32-bit id and its fallen
+   * horizons, in the catalog's order. So no part is taken for a whole backup.
    */
   static final byte PART = 'I';
 

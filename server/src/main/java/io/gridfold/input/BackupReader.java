@@ -128,8 +128,18 @@ public final class BackupReader {
 
   private static Service.Catalog withIds(Service.Catalog read, ByteBuffer body) {
     var ids = new HashMap<String, Integer>();
-    read.datasets().forEach(dataset -> ids.put(dataset.name(), body.getInt()));
-    return new Service.Catalog(read.cut(), read.datasets(), ids);
+    var datasets = new ArrayList<Service.DatasetInfo>();
+    for (Service.DatasetInfo one : read.datasets()) {
+      ids.put(one.name(), body.getInt());
+      var fallen = new HashMap<Integer, Long>();
+      for (int left = body.getInt(); left > 0; left--) {
+        fallen.put(body.getInt(), body.getLong());
+      }
+      datasets.add(
+          new Service.DatasetInfo(
+              one.name(), one.retentionMillis(), one.horizonMillis(), one.tags(), fallen));
+    }
+    return new Service.Catalog(read.cut(), datasets, ids);
   }
 
   private Frame frame() throws IOException {

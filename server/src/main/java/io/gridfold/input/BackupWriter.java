@@ -47,8 +47,13 @@ public final class BackupWriter {
     out.writeBytes(Backup.MAGIC.getBytes(StandardCharsets.UTF_8));
     out.write(tagBytes > 0 ? Backup.TAGGED_VERSION : Backup.PLAIN_VERSION);
     if (part) {
-      ByteBuffer ids = frame(Backup.PART, Integer.BYTES * names.size());
-      names.forEach(name -> ids.putInt(catalog.ids().getOrDefault(name, 0)));
+      int falls = catalog.datasets().stream().mapToInt(one -> one.fallenHorizons().size()).sum();
+      ByteBuffer ids = frame(Backup.PART, 8 * names.size() + 12 * falls);
+      for (Service.DatasetInfo dataset : catalog.datasets()) {
+        ids.putInt(catalog.ids().getOrDefault(dataset.name(), 0))
+            .putInt(dataset.fallenHorizons().size());
+        dataset.fallenHorizons().forEach((number, millis) -> ids.putInt(number).putLong(millis));
+      }
       out.writeBytes(seal(ids));
     }
     out.writeBytes(seal(frame(Backup.CATALOG, body.position()).put(body.flip())));

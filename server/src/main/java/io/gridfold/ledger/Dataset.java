@@ -9,6 +9,7 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Tags;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -90,7 +91,12 @@ public record Dataset(
   }
 
   public Service.DatasetInfo info() {
-    return new Service.DatasetInfo(name, retentionMillis, horizonMillis, Tags.parse(tags));
+    return new Service.DatasetInfo(
+        name,
+        retentionMillis,
+        horizonMillis,
+        Tags.parse(tags),
+        drops.stream().collect(Collectors.toMap(Drop::nextTile, Drop::horizonMillis, Math::max)));
   }
 
   /** The part of a box that retention has left. */

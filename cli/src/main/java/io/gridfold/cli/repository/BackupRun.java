@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,7 +90,8 @@ public final class BackupRun {
   }
 
   /**
-   * If it is {@code full}, it fetches all that the cluster holds, in place of the older objects.
+   * If it is {@code full}, it fetches all that the cluster holds, and gives up the older objects
+   * that are damaged.
    */
   public Outcome run(int parts, long keepMillis, boolean full) throws IOException {
     Map<String, Long> sizes = repository.objectSizes(number);
@@ -104,11 +106,7 @@ public final class BackupRun {
     Service.Catalog catalog = fetchAll(finished);
     Map<Integer, List<HourObject>> added =
         FinishedPart.join(finished.stream().map(FinishedPart::objects).toList());
-    Manifest kept =
-        full
-            ? base.without(
-                (series, object) -> !isThere.test(object) || isHeld(catalog, series, object))
-            : base;
+    Manifest kept = full ? withoutDamage() : base;
     Manifest manifest =
         kept.next(
             cluster, catalog, added, keepMillis, Instant.now().truncatedTo(ChronoUnit.SECONDS));
@@ -126,11 +124,20 @@ public final class BackupRun {
     repository.cleanUp(number);
   }
 
-  private boolean isHeld(Service.Catalog catalog, Series series, HourObject object) {
-    return series.cluster().equals(cluster)
-        && catalog.datasets().stream()
-            .anyMatch(one ->
-                one.name().equals(series.name()) && one.horizonMillis() <= object.startMillis());
+  /** Sound objects always stay, since nothing shows that the cluster still has their readings. */
+  private Manifest withoutDamage() throws IOException {
+    List<HourObject> objects = base.objects().toList();
+    var reader = new ObjectReader(repository, objects);
+    var damaged = new HashSet<HourObject>();
+    for (HourObject object : objects) {
+      try {
+        reader.next(_ -> {});
+      } catch (DamagedObjectException e) {
+        damaged.add(object);
+        notes.accept(e.getMessage() + ". This backup has only what the cluster still holds of it.");
+      }
+    }
+    return base.without((_, object) -> damaged.contains(object));
   }
 
   /** Each part as far as an earlier run has brought it. */

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
@@ -62,14 +63,14 @@ public record Manifest(
       Map<Integer, List<HourObject>> added,
       long newKeepMillis,
       Instant now) {
-    var own = new HashMap<Integer, List<HourObject>>();
+    var own = new HashMap<Integer, Series>();
     var deleted = new HashSet<String>();
     var next = new ArrayList<Series>();
     for (Series one : series) {
       if (!one.cluster().equals(newCluster)) {
         next.add(one);
       } else if (Objects.equals(catalog.ids().get(one.name()), one.id())) {
-        own.put(one.id(), one.objects());
+        own.put(one.id(), one);
       } else {
         deleted.add(one.name());
       }
@@ -77,7 +78,18 @@ public record Manifest(
     next.removeIf(one -> deleted.contains(one.name()));
     for (Service.DatasetInfo dataset : catalog.datasets()) {
       int id = Objects.requireNonNull(catalog.ids().get(dataset.name()));
-      var objects = new ArrayList<>(own.getOrDefault(id, List.of()));
+      var fallen = new TreeMap<>(dataset.fallenHorizons());
+      var objects = new ArrayList<HourObject>();
+      if (own.get(id) instanceof Series before) {
+        // A horizon may have risen and fallen again since. What it dropped stays only by a keep.
+        long droppedMillis =
+            keepMillis > 0 || newKeepMillis > 0
+                ? 0
+                : fallen.tailMap(before.lastFall(), false).values().stream().reduce(0L, Math::max);
+        objects.addAll(before.keptFrom(droppedMillis).objects());
+        next.replaceAll(
+            one -> one.name().equals(dataset.name()) ? one.keptFrom(droppedMillis) : one);
+      }
       objects.addAll(added.getOrDefault(id, List.of()));
       next.add(
           new Series(
@@ -86,6 +98,7 @@ public record Manifest(
               dataset.name(),
               dataset.retentionMillis(),
               dataset.tags().text(),
+              fallen.isEmpty() ? 0 : fallen.lastKey(),
               objects));
       long fromMillis = keptFrom(dataset, newKeepMillis, now);
       next.replaceAll(one -> one.name().equals(dataset.name()) ? one.keptFrom(fromMillis) : one);

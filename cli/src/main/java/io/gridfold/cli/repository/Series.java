@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param id tells it from the cluster's earlier and later datasets of that name
  * @param tags what the rows' codes mean, as {@link io.gridfold.reading.Tags#text} gives it
+ * @param lastFall the number of the last fall of its horizon that its objects take account of
  */
 public record Series(
     String cluster,
@@ -15,6 +16,7 @@ public record Series(
     String name,
     long retentionMillis,
     String tags,
+    int lastFall,
     List<HourObject> objects) {
   /** Without the readings before a time. */
   Series keptFrom(long millis) {
@@ -26,6 +28,6 @@ public record Series(
   }
 
   Series with(List<HourObject> others) {
-    return new Series(cluster, id, name, retentionMillis, tags, others);
+    return new Series(cluster, id, name, retentionMillis, tags, lastFall, others);
   }
 }

@@ -8,6 +8,7 @@ import io.gridfold.api.Service;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.reading.Hours;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -44,6 +45,7 @@ class BackupRunTest {
   private int datasetId = 1;
   private long retentionMillis;
   private long horizonMillis;
+  private Map<Integer, Long> fallen = Map.of();
   private long cut;
 
   @Test
@@ -98,6 +100,29 @@ class BackupRunTest {
     assertEquals(3, broken.get());
     assertEquals(cut, newest().cut());
     assertEquals(held(), restore());
+  }
+
+  @Test
+  void aFullBackupKeepsWhatOnlyTheRepositoryHas() throws IOException {
+    write(0, 5);
+    backUp(Long.MAX_VALUE);
+    stored.removeFirst();
+    fallen = Map.of(7, HOUR);
+    begin().run(3, Long.MAX_VALUE, true);
+    assertEquals(Set.of(1L, 2L), restore());
+  }
+
+  @Test
+  void whatWasDroppedBetweenTwoBackupsReturnsOnlyIfSentAgain() throws IOException {
+    write(0, 5);
+    backUp(0);
+    stored.removeFirst();
+    fallen = Map.of(7, HOUR);
+    write(0);
+    for (int night = 0; night < 2; night++) {
+      backUp(0);
+      assertEquals(Set.of(2L, 3L), restore());
+    }
   }
 
   @Test
@@ -211,7 +236,8 @@ class BackupRunTest {
     var hours = new Hours(Integer.parseInt(asked.group(1)), Integer.parseInt(asked.group(2)));
     long since = Long.parseLong("0" + asked.group(3));
     long at = asked.group(4) == null ? cut : Long.parseLong(asked.group(4));
-    var dataset = new Service.DatasetInfo("speed", retentionMillis, horizonMillis);
+    var dataset =
+        new Service.DatasetInfo("speed", retentionMillis, horizonMillis, Tags.NONE, fallen);
     var writer =
         new BackupWriter(
             new Service.Catalog(at, List.of(dataset), Map.of("speed", datasetId)), true);
