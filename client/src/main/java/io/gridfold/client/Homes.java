@@ -77,11 +77,10 @@ public final class Homes<T> {
     T best = null;
     double bestCost = Double.MAX_VALUE;
     for (Map.Entry<T, Integer> entry : held.entrySet()) {
-      // A tile more is worth two open queries, and chance settles ties.
+      // Twice the tiles are worth twice the open queries, and chance settles ties.
       double cost =
-          openAt(entry.getKey()).get()
-              - 2.0 * entry.getValue()
-              + ThreadLocalRandom.current().nextDouble();
+          (openAt(entry.getKey()).get() + 2 + ThreadLocalRandom.current().nextDouble())
+              / entry.getValue();
       if (cost < bestCost) {
         best = entry.getKey();
         bestCost = cost;
