@@ -52,6 +52,7 @@ final class Scrubber {
 
   private long roundBytesPerTick;
   private long ticks;
+  private long nextRoundAtTick;
   private boolean looking;
 
   Scrubber(Context context, Tiles tiles) {
@@ -78,13 +79,14 @@ final class Scrubber {
 
   /** Call it once every replica has tried its own files. */
   void tick() {
-    boolean mayBegin = ticks++ % TICKS_BETWEEN_ROUNDS == 0;
-    if (looks.isEmpty() && mayBegin) {
+    if (ticks++ % TICKS_BETWEEN_ROUNDS == 0 && looks.isEmpty()) {
       looks.addAll(tiles.all());
       paceRound();
     }
     look();
-    if (round.waiting.isEmpty() && (mayBegin || !unchecked.isEmpty())) {
+    if (round.waiting.isEmpty() && (ticks >= nextRoundAtTick || !unchecked.isEmpty())) {
+      // Counted from the start: a pause after a round of full length would make every turn late.
+      nextRoundAtTick = ticks + TICKS_BETWEEN_ROUNDS;
       tiles.all().stream()
           .sorted(Comparator.comparingLong(replica -> replica.id() * SPREAD + firstTurn))
           .forEach(round.waiting::add);
