@@ -32,4 +32,4 @@ The node and the boxes are those of [tags](tags.md#what-it-costs). Figures are C
 Prometheus scraped two districts. `promtool` parses the gauges, but remarks that their names should not end in `_count` and `_sum`.
 
 A node of 512m held 3 million distinct sensors and values. It answered for 100,000 sensors or 300,000 values, and refused larger questions within 0.3 s. Of 400 such requests, 48 at a time, 130 were answered, 254 got 429 and 16 got 413.
-Plain queries beside them took up to 0.4 s. That was before the last two steps above.
+Plain queries beside them took up to 0.4 s. After the last two steps above, DuckDB agreed again, and the same burst gave 135, 246 and 19.
