@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +69,20 @@ public interface Service extends Changes {
    * The datasets at one cut.
    *
    * @param ids by name, what tells each from earlier and later ones of that name. A file has none
+   * @param writers the processes that wrote the ledger's entries, by the first cut of each
    */
-  record Catalog(long cut, List<DatasetInfo> datasets, Map<String, Integer> ids) {
+  record Catalog(
+      long cut, List<DatasetInfo> datasets, Map<String, Integer> ids, Map<Long, Long> writers) {
+    public Catalog(long cut, List<DatasetInfo> datasets, Map<String, Integer> ids) {
+      this(cut, datasets, ids, Map.of());
+    }
+
+    /** Tells a cut from another fork's of the same number. 0 if it is not known. */
+    public long writerOf(long someCut) {
+      var reign = new TreeMap<>(writers).floorEntry(someCut);
+      return reign == null || someCut > cut ? 0 : reign.getValue();
+    }
+
     public Catalog(long cut, List<DatasetInfo> datasets) {
       this(cut, datasets, Map.of());
     }

@@ -25,7 +25,8 @@ public final class Backup {
 
   /**
    * Only in a part of a backup, just before the catalog: each dataset's 32-bit id and its fallen
-   * horizons, in the catalog's order. So no part is taken for a whole backup.
+   * horizons, in the catalog's order; then the writers of the ledger. So no part is taken for a
+   * whole backup.
    */
   static final byte PART = 'I';
 

@@ -139,7 +139,11 @@ public final class BackupReader {
           new Service.DatasetInfo(
               one.name(), one.retentionMillis(), one.horizonMillis(), one.tags(), fallen));
     }
-    return new Service.Catalog(read.cut(), datasets, ids);
+    var writers = new HashMap<Long, Long>();
+    while (body.hasRemaining()) {
+      writers.put(body.getLong(), body.getLong());
+    }
+    return new Service.Catalog(read.cut(), datasets, ids, writers);
   }
 
   private Frame frame() throws IOException {

@@ -48,12 +48,14 @@ public final class BackupWriter {
     out.write(tagBytes > 0 ? Backup.TAGGED_VERSION : Backup.PLAIN_VERSION);
     if (part) {
       int falls = catalog.datasets().stream().mapToInt(one -> one.fallenHorizons().size()).sum();
-      ByteBuffer ids = frame(Backup.PART, 8 * names.size() + 12 * falls);
+      ByteBuffer ids =
+          frame(Backup.PART, 8 * names.size() + 12 * falls + 16 * catalog.writers().size());
       for (Service.DatasetInfo dataset : catalog.datasets()) {
         ids.putInt(catalog.ids().getOrDefault(dataset.name(), 0))
             .putInt(dataset.fallenHorizons().size());
         dataset.fallenHorizons().forEach((number, millis) -> ids.putInt(number).putLong(millis));
       }
+      catalog.writers().forEach((cut, writer) -> ids.putLong(cut).putLong(writer));
       out.writeBytes(seal(ids));
     }
     out.writeBytes(seal(frame(Backup.CATALOG, body.position()).put(body.flip())));

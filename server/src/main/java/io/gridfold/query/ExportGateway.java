@@ -7,6 +7,7 @@ import io.gridfold.api.Service;
 import io.gridfold.env.Backoff;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Refusals;
@@ -194,7 +195,9 @@ public final class ExportGateway {
                 .sorted(Comparator.comparing(Dataset::name))
                 .map(Dataset::info)
                 .toList(),
-            datasets.stream().collect(Collectors.toUnmodifiableMap(Dataset::name, Dataset::id)));
+            datasets.stream().collect(Collectors.toUnmodifiableMap(Dataset::name, Dataset::id)),
+            context.view().chain().reigns().stream()
+                .collect(Collectors.toMap(Chain.Reign::firstCut, Chain.Reign::writer)));
     var export =
         new TileExport(
             context,

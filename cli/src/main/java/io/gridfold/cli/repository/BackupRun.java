@@ -97,12 +97,16 @@ public final class BackupRun {
     Map<String, Long> sizes = repository.objectSizes(number);
     Predicate<HourObject> isThere =
         object -> sizes.getOrDefault(object.key(), -1L) >= object.bytes();
-    long sinceCut = full || !base.cluster().equals(cluster) ? Cuts.EVER : base.cut();
-    if (number > 1 && !base.cluster().equals(cluster)) {
+    Service.Catalog present = presentCatalog();
+    // A cluster that was taken back to older folders uses its cuts' numbers again.
+    boolean follows =
+        base.cluster().equals(cluster) && present.writerOf(base.cut()) == base.writer();
+    long sinceCut = full || !follows ? Cuts.EVER : base.cut();
+    if (number > 1 && !follows) {
       notes.accept(
-          "The last backup was another cluster's, so this one is full. The older readings stay.");
+          "The last backup is not of this cluster's history, so this one is full. The older readings stay.");
     }
-    List<FinishedPart> finished = adopt(parts, sinceCut, isThere);
+    List<FinishedPart> finished = adopt(parts, sinceCut, present, isThere);
     Service.Catalog catalog = fetchAll(finished);
     Map<Integer, List<HourObject>> added =
         FinishedPart.join(finished.stream().map(FinishedPart::objects).toList());
@@ -117,6 +121,15 @@ public final class BackupRun {
         manifest,
         added.values().stream().flatMap(List::stream).mapToLong(HourObject::bytes).sum(),
         manifest.objects().filter(object -> lost.contains(object.key())).toList());
+  }
+
+  private Service.Catalog presentCatalog() throws IOException {
+    var least =
+        new FinishedPart(
+            cluster, new Hours(1, Hours.MOST_PARTS), Cuts.EVER, Cuts.EVER, 0, Map.of());
+    Stream stream = Objects.requireNonNull(open(least, OptionalLong.empty()));
+    stream.in.close();
+    return stream.reader.catalog();
   }
 
   /** For after {@link #run}. */
@@ -141,15 +154,17 @@ public final class BackupRun {
   }
 
   /** Each part as far as an earlier run has brought it. */
-  private List<FinishedPart> adopt(int parts, long sinceCut, Predicate<HourObject> isThere)
+  private List<FinishedPart> adopt(
+      int parts, long sinceCut, Service.Catalog present, Predicate<HourObject> isThere)
       throws IOException {
     var best = new ArrayList<FinishedPart>();
     for (int part = 1; part <= parts; part++) {
-      best.add(new FinishedPart(cluster, new Hours(part, parts), sinceCut, sinceCut, Map.of()));
+      best.add(new FinishedPart(cluster, new Hours(part, parts), sinceCut, sinceCut, 0, Map.of()));
     }
     for (FinishedPart left : repository.finishedParts(number)) {
       if (left.cluster().equals(cluster)
           && left.sinceCut() == sinceCut
+          && left.writer() == present.writerOf(left.cut())
           && left.hours().parts() == parts
           && left.cut() > best.get(left.hours().part() - 1).cut()
           && left.objects().values().stream().flatMap(List::stream).allMatch(isThere)) {
@@ -208,7 +223,7 @@ public final class BackupRun {
         break;
       }
       try {
-        FinishedPart finished = part.toppedUp(cut, save(stream));
+        FinishedPart finished = part.toppedUp(stream.reader.catalog(), save(stream));
         if (!finished.objects().isEmpty()) {
           repository.note(number, finished);
         }

@@ -1,5 +1,6 @@
 package io.gridfold.cli.repository;
 
+import io.gridfold.api.Service;
 import io.gridfold.reading.Hours;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,9 +14,15 @@ import java.util.TreeMap;
  * @param objects by their datasets' ids
  */
 record FinishedPart(
-    String cluster, Hours hours, long sinceCut, long cut, Map<Integer, List<HourObject>> objects) {
-  FinishedPart toppedUp(long newCut, Map<Integer, List<HourObject>> more) {
-    return new FinishedPart(cluster, hours, sinceCut, newCut, join(List.of(objects, more)));
+    String cluster,
+    Hours hours,
+    long sinceCut,
+    long cut,
+    long writer,
+    Map<Integer, List<HourObject>> objects) {
+  FinishedPart toppedUp(Service.Catalog at, Map<Integer, List<HourObject>> more) {
+    return new FinishedPart(
+        cluster, hours, sinceCut, at.cut(), at.writerOf(at.cut()), join(List.of(objects, more)));
   }
 
   static Map<Integer, List<HourObject>> join(List<Map<Integer, List<HourObject>>> parts) {

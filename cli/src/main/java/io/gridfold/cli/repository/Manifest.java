@@ -16,13 +16,20 @@ import java.util.stream.Stream;
 /**
  * One backup: every object that a restore of its cut needs.
  *
+ * @param writer of its cut, as {@link Service.Catalog#writerOf} gives it
  * @param keepMillis how long readings stay, if that is longer than their retention
  * @param series the older clusters' first
  */
 public record Manifest(
-    int format, String cluster, long cut, String madeAt, long keepMillis, List<Series> series) {
+    int format,
+    String cluster,
+    long cut,
+    long writer,
+    String madeAt,
+    long keepMillis,
+    List<Series> series) {
   static final int FORMAT = 1;
-  static final Manifest NONE = new Manifest(FORMAT, "", Cuts.EVER, "", 0, List.of());
+  static final Manifest NONE = new Manifest(FORMAT, "", Cuts.EVER, 0, "", 0, List.of());
 
   public Stream<HourObject> objects() {
     return series.stream().flatMap(one -> one.objects().stream());
@@ -49,7 +56,7 @@ public record Manifest(
   }
 
   Manifest with(List<Series> others) {
-    return new Manifest(format, cluster, cut, madeAt, keepMillis, others);
+    return new Manifest(format, cluster, cut, writer, madeAt, keepMillis, others);
   }
 
   /**
@@ -103,7 +110,14 @@ public record Manifest(
       long fromMillis = keptFrom(dataset, newKeepMillis, now);
       next.replaceAll(one -> one.name().equals(dataset.name()) ? one.keptFrom(fromMillis) : one);
     }
-    return new Manifest(FORMAT, newCluster, catalog.cut(), now.toString(), newKeepMillis, next);
+    return new Manifest(
+        FORMAT,
+        newCluster,
+        catalog.cut(),
+        catalog.writerOf(catalog.cut()),
+        now.toString(),
+        newKeepMillis,
+        next);
   }
 
   /**

@@ -46,6 +46,7 @@ class BackupRunTest {
   private long retentionMillis;
   private long horizonMillis;
   private Map<Integer, Long> fallen = Map.of();
+  private Map<Long, Long> writers = Map.of(0L, 11L);
   private long cut;
 
   @Test
@@ -123,6 +124,18 @@ class BackupRunTest {
       backUp(0);
       assertEquals(Set.of(2L, 3L), restore());
     }
+  }
+
+  @Test
+  void aClusterThatUsesItsCutsAgainGetsAFullBackup() throws IOException {
+    write(0, 1, 2);
+    backUp(0);
+    stored.removeIf(one -> one.cut > 1);
+    cut = 1;
+    writers = Map.of(0L, 11L, 2L, 12L);
+    write(3, 4, 5);
+    assertEquals(4, backUp(0));
+    assertEquals(0, backUp(0));
   }
 
   @Test
@@ -240,7 +253,7 @@ class BackupRunTest {
         new Service.DatasetInfo("speed", retentionMillis, horizonMillis, Tags.NONE, fallen);
     var writer =
         new BackupWriter(
-            new Service.Catalog(at, List.of(dataset), Map.of("speed", datasetId)), true);
+            new Service.Catalog(at, List.of(dataset), Map.of("speed", datasetId), writers), true);
     var out = new ByteArrayOutputStream();
     out.writeBytes(writer.start());
     for (Stored one : stored) {
