@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -92,6 +93,19 @@ final class RepositoryReadings implements SavedReadings {
         readNext(reader, _ -> {});
       }
       Progress.say("Checked " + progress.summary() + ".");
+    }
+  }
+
+  @Override
+  public void onTargets(String cluster, Map<String, String> ids) {
+    try {
+      if (!choice.renames()) {
+        repository.noteRestore(cluster, ids);
+      }
+    } catch (IOException e) {
+      Progress.say(
+          "The restore goes on unrecorded, so a backup of this cluster will know its datasets by name alone: "
+              + e.getMessage());
     }
   }
 

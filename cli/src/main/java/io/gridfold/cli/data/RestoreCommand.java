@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -107,6 +108,9 @@ public final class RestoreCommand implements Callable<Integer> {
         plan.tags.forEach(
             (dataset, tags) -> persist(() -> DeclaredTags.add(client, dataset, tags)));
         var packer = new Packer(uploader, made::id);
+        saved.onTargets(
+            client.clusterId().orElse(""),
+            plan.datasets().stream().collect(Collectors.toMap(name -> name, made::id)));
         saved.load(packer, made);
         packer.flush();
         list(client).requireSame(plan.datasets(), made);

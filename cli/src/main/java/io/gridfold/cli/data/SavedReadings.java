@@ -2,6 +2,7 @@ package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
 import java.io.IOException;
+import java.util.Map;
 import java.util.function.Function;
 
 /** What a restore reads: the chosen readings of a single file, or of a repository. */
@@ -11,6 +12,9 @@ interface SavedReadings {
 
   /** Reads all that {@link #plan} has not, for a dry run. */
   default void verify() throws IOException {}
+
+  /** Hears which datasets of which cluster are about to be filled. */
+  default void onTargets(String cluster, Map<String, String> ids) {}
 
   /** Hands every reading to the packer, but perhaps not those before their datasets' horizons. */
   void load(Packer packer, Listing cluster) throws IOException;

@@ -111,6 +111,14 @@ public final class BackupRun {
     Map<Integer, List<HourObject>> added =
         FinishedPart.join(finished.stream().map(FinishedPart::objects).toList());
     Manifest kept = full ? withoutDamage() : base;
+    if (!base.cluster().equals(cluster)) {
+      Set<String> deleted = repository.restoredAndDeleted(cluster, catalog.ids());
+      kept =
+          kept.with(
+              kept.series().stream()
+                  .filter(one -> one.cluster().equals(cluster) || !deleted.contains(one.name()))
+                  .toList());
+    }
     Manifest manifest =
         kept.next(
             cluster, catalog, added, keepMillis, Instant.now().truncatedTo(ChronoUnit.SECONDS));

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -35,6 +36,7 @@ public final class Repository implements Closeable {
   private static final int KEPT_MANIFESTS = 7;
   private static final String MANIFESTS = "manifests";
   private static final String PARTS = "parts";
+  private static final String RESTORES = "restores";
   private static final String READINGS = "readings";
   private static final String JSON_END = ".json.gz";
   private static final JsonMapper JSON = new JsonMapper();
@@ -158,6 +160,28 @@ public final class Repository implements Closeable {
     store.putIfAbsent(
         String.format(Locale.ROOT, "%s/%08d-%s%s", PARTS, backup, randomName(), JSON_END),
         toBytes(part));
+  }
+
+  /** Records which of a cluster's datasets, by name and id, a restore has filled. */
+  public void noteRestore(String cluster, Map<String, String> ids) throws IOException {
+    store.putIfAbsent(RESTORES + "/" + cluster + "/" + randomName() + JSON_END, toBytes(ids));
+  }
+
+  /** The names that were restored into a cluster, and whose restored datasets are all gone. */
+  Set<String> restoredAndDeleted(String cluster, Map<String, Integer> presentIds)
+      throws IOException {
+    var gone = new HashSet<String>();
+    var present = new HashSet<String>();
+    for (String key : store.list(RESTORES + "/" + cluster).keySet()) {
+      if (key.endsWith(JSON_END)) {
+        readJson(key)
+            .forEachEntry((name, id) ->
+                (String.valueOf(presentIds.get(name)).equals(id.asString()) ? present : gone)
+                    .add(name));
+      }
+    }
+    gone.removeAll(present);
+    return gone;
   }
 
   /** What earlier tries at a backup have finished. A damaged note only costs its part's work. */

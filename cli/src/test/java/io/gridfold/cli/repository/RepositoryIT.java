@@ -156,6 +156,22 @@ class RepositoryIT {
   }
 
   @Test
+  void aRestoredDatasetThatIsMadeAgainInheritsNothing() throws Exception {
+    String folder = dir.resolve("namesake").toString();
+    three.write(0, "speed", day(720));
+    three.write(0, "kept", day(720));
+    ok(backup(three, folder));
+    ok(restore(folder, "--from=2016-05-30T01:00:00Z"));
+    change(one, "DELETE", "/v1/datasets/speed", null);
+    one.write(0, "speed", day(10));
+    ok(backup(one, folder));
+    deleteDatasets();
+    ok(restore(folder));
+    assertEquals(10, one.totals(0, "speed").get("count").asLong());
+    assertEquals(720, one.totals(0, "kept").get("count").asLong());
+  }
+
+  @Test
   void aShorterKeepAsksFirst() throws Exception {
     String folder = dir.resolve("kept").toString();
     change(one, "PUT", "/v1/datasets/speed?retention=30d", null);
