@@ -31,6 +31,7 @@ final class Demand {
   /** Where the feed's bins end. Times count back from there, since most windows trail the feed. */
   volatile long newestMillis;
 
+  private long lastStepMillis;
   private volatile long ageMillis = NOT_ASKED;
   private long formerAgeMillis = NOT_ASKED;
 
@@ -98,6 +99,21 @@ final class Demand {
         Splits.place(place.west(), place.south()) * 0x9E3779B97F4A7C15L
             + Splits.place(place.east(), place.north());
     return (int) (((mixed ^ (mixed >>> 29)) * 0xD1342543DE82EF95L) >>> 32);
+  }
+
+  void advanceTo(long millis) {
+    if (millis != newestMillis) {
+      lastStepMillis = newestMillis == 0 ? 0 : Math.max(0, millis - newestMillis);
+      newestMillis = millis;
+    }
+  }
+
+  /**
+   * Whether queries reach bins that end at a time. A window that begins at a fixed time, as any
+   * does that the tile's start cuts off, has yet to say that the feed's last step made it longer.
+   */
+  boolean reaches(long untilMillis) {
+    return untilMillis + lastStepMillis > fromMillis();
   }
 
   void want(long millis) {

@@ -178,7 +178,7 @@ public final class HotIndex {
         && ((memory.mustShrink(this) && slabs.dropOldest())
             || open.closeSettled(scratch)
             || ((open.isLarge() || memory.mustCloseEarly(this)) && open.shrink(scratch)))) {
-      demand.newestMillis = open.closedUntilMillis();
+      demand.advanceTo(open.closedUntilMillis());
       any = true;
       report();
     }
@@ -304,7 +304,7 @@ public final class HotIndex {
     if (untilMillis == Box.FOREVER) {
       return null;
     }
-    var worth = new Worth(untilMillis > wantedMillis(), rank);
+    var worth = new Worth(untilMillis > reachMillis && demand.reaches(untilMillis), rank);
     boolean sought = front != null && untilMillis > demand.soughtFromMillis();
     return new HotMemory.Droppable(sought ? worth.whileSought() : worth, untilMillis);
   }

@@ -4,6 +4,7 @@ import static io.gridfold.hot.ReplicaRank.KEEPER;
 import static io.gridfold.hot.ReplicaRank.SECOND;
 import static io.gridfold.hot.ReplicaRank.THIRD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.reading.Box;
@@ -63,6 +64,19 @@ class ShortMemoryTest {
     feed(2);
     run(70_000, tiles.subList(2, 3));
     assertTrue(warm(WINDOW_MILLIS).getLast());
+  }
+
+  @Test
+  void aWindowWithAFixedStartStillReachesItsFirstBinOnceTheFeedHasMovedOn() {
+    var demand = new Demand(HotShape.of(1_024, WINDOW_MILLIS), () -> {});
+    demand.advanceTo(20_000);
+    demand.want(10_000);
+    demand.advanceTo(24_000);
+    assertTrue(demand.reaches(12_000));
+    assertFalse(demand.reaches(10_000));
+
+    demand.advanceTo(28_000);
+    assertFalse(demand.reaches(12_000));
   }
 
   /** With a pool of the size of so many windows, of which holes and spare room take a part. */
