@@ -5,7 +5,6 @@ import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
 import io.gridfold.input.TagsJson;
 import io.gridfold.reading.Tags;
-import java.time.Duration;
 import tools.jackson.databind.JsonNode;
 
 /** Asks a cluster for a dataset's tags, which any token for that dataset may. */
@@ -24,11 +23,6 @@ public final class DeclaredTags {
       }
       throw e;
     }
-  }
-
-  /** The same, but it outwaits trouble for as long as a write would. */
-  public static Tags await(Gridfold client, String dataset, Duration most) {
-    return Persistence.within(most, () -> of(client, dataset));
   }
 
   /** Adds whatever the dataset lacks of these. */

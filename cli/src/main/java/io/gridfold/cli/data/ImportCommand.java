@@ -116,7 +116,7 @@ public final class ImportCommand implements Callable<Integer> {
       return 0;
     }
     try (var uploader = Uploader.connect(cluster, parallel, RETRY_FOR)) {
-      Tags tags = DeclaredTags.await(uploader.cluster(), dataset, RETRY_FOR);
+      Tags tags = uploader.awaitTags(dataset);
       InputOptions options = reading.toInputOptions(dataset, onError, tags);
       try {
         String sent =

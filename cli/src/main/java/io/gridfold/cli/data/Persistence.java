@@ -3,6 +3,7 @@ package io.gridfold.cli.data;
 import io.gridfold.client.GridfoldException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Repeats a request that is safe to repeat, while it fails for a passing cause. */
@@ -12,7 +13,7 @@ final class Persistence {
   private Persistence() {}
 
   /** Gives up once its pauses add up to so long. */
-  static <T> T within(Duration most, Supplier<T> step) {
+  static <T> T within(Duration most, Consumer<GridfoldException> onRetry, Supplier<T> step) {
     for (Duration paused = PAUSE; ; paused = paused.plus(PAUSE)) {
       try {
         return step.get();
@@ -22,6 +23,7 @@ final class Persistence {
             || Thread.currentThread().isInterrupted()) {
           throw e;
         }
+        onRetry.accept(e);
       }
       LockSupport.parkNanos(PAUSE.toNanos());
     }

@@ -161,6 +161,6 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private static <T> T persist(Supplier<T> step) {
-    return Persistence.within(Duration.ofMinutes(1), step);
+    return Persistence.within(Duration.ofMinutes(1), _ -> {}, step);
   }
 }

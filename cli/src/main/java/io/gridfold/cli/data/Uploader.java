@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Sends batches of rows to a cluster, several at once, and counts what is acknowledged.
@@ -27,13 +28,18 @@ public final class Uploader implements AutoCloseable {
 
   private final Gridfold cluster;
   private final Pipeline pipeline;
+  private final Duration retryFor;
+  private final Consumer<GridfoldException> onRetry;
   private final AtomicLong acknowledged = new AtomicLong();
   private final AtomicLong expired = new AtomicLong();
   private final AtomicLong cut = new AtomicLong();
   private volatile boolean sent;
 
-  private Uploader(Gridfold cluster, int inFlight) {
+  private Uploader(
+      Gridfold cluster, int inFlight, Duration retryFor, Consumer<GridfoldException> onRetry) {
     this.cluster = cluster;
+    this.retryFor = retryFor;
+    this.onRetry = onRetry;
     pipeline = new Pipeline(inFlight);
   }
 
@@ -41,18 +47,19 @@ public final class Uploader implements AutoCloseable {
   public static Uploader connect(ClusterOptions options, int inFlight, Duration retryFor)
       throws IOException {
     var noticedNanos = new AtomicLong(System.nanoTime() - NOTICE_GAP_NANOS);
-    Gridfold cluster =
-        options
-            .builder()
-            .retryWritesFor(retryFor)
-            .onRetry(failure -> notice(failure, noticedNanos))
-            .build();
+    Consumer<GridfoldException> onRetry = failure -> notice(failure, noticedNanos);
+    Gridfold cluster = options.builder().retryWritesFor(retryFor).onRetry(onRetry).build();
     cluster.download("/healthz").close();
-    return new Uploader(cluster, inFlight);
+    return new Uploader(cluster, inFlight, retryFor, onRetry);
   }
 
   public Gridfold cluster() {
     return cluster;
+  }
+
+  /** Asks for a dataset's tags. Like a write, it outwaits trouble and says so. */
+  public Tags awaitTags(String dataset) {
+    return Persistence.within(retryFor, onRetry, () -> DeclaredTags.of(cluster, dataset));
   }
 
   /**

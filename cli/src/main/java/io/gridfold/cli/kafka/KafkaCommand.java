@@ -1,7 +1,6 @@
 package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.ClusterOptions;
-import io.gridfold.cli.data.DeclaredTags;
 import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.cli.data.Uploader;
 import java.io.IOException;
@@ -85,9 +84,8 @@ final class KafkaCommand implements Callable<Integer> {
       var badRatio = new BadRecordRatio(keepGoing);
       Optional<String> clusterId = uploader.cluster().clusterId();
       var records =
-          new CurrentReader(() ->
-              reading.toInputOptions(
-                  dataset, "skip", DeclaredTags.await(uploader.cluster(), dataset, forever)));
+          new CurrentReader(
+              () -> reading.toInputOptions(dataset, "skip", uploader.awaitTags(dataset)));
       var sink = new RecordSink(writer, records, deadLetters, badRatio);
       String name = properties.getProperty("group.id", Group.byDefault(dataset, clusterId).name());
       new KafkaIngest(properties, new Group(name.strip(), dataset, clusterId), sink, badRatio)
