@@ -34,8 +34,14 @@ class CollapsesTest {
   }
 
   @Test
-  void theLoadIsHeldTenSecondsAfterTwoFloods() {
+  void theLoadIsHeldTenSecondsAfterTwoFloodsAreStored() {
     assertMeetsItsGoals(Collapse.TWO_FLOODS, true);
+  }
+
+  @Test
+  @ExpectedToFail("live writes: afterwards")
+  void theLoadIsHeldTenSecondsAfterTwoFloods() {
+    assertMeetsItsGoals(Collapse.RETRIES_AFTER_TWO_FLOODS, true);
   }
 
   @Test

@@ -10,6 +10,7 @@ public enum Collapse {
   OUTAGE_AFTER_A_FLOOD,
   FLOODS_SLOW_QUERIES,
   TWO_FLOODS,
+  RETRIES_AFTER_TWO_FLOODS,
   COLD_QUERIES,
   FEED_OUTGROWS_MEMORY,
   SLOW_AFTER_POWER_LOSS,
@@ -36,7 +37,8 @@ public enum Collapse {
       switch (this) {
         case OUTAGE_AFTER_A_FLOOD -> Floods.outageAfterAFlood(site, goals, triggered);
         case FLOODS_SLOW_QUERIES -> Floods.slowQueries(site, goals, triggered);
-        case TWO_FLOODS -> Floods.queriesThenRows(site, goals, triggered);
+        case TWO_FLOODS -> Floods.queriesThenRows(site, goals, triggered, true);
+        case RETRIES_AFTER_TWO_FLOODS -> Floods.queriesThenRows(site, goals, triggered, false);
         case COLD_QUERIES -> Floods.coldQueries(site, goals, triggered);
         case FEED_OUTGROWS_MEMORY -> Floods.feedOutgrowsMemory(site, goals, triggered);
         case SLOW_AFTER_POWER_LOSS -> Restarts.powerLoss(site, goals, triggered);

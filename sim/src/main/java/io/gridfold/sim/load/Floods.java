@@ -59,7 +59,7 @@ final class Floods {
   }
 
   /** The control's two loads are half of their limits. */
-  static void queriesThenRows(Site site, Goals goals, boolean triggered) {
+  static void queriesThenRows(Site site, Goals goals, boolean triggered, boolean awaitsRetries) {
     site.startUsualLoad(600);
     site.dashboards.setRate(triggered ? 3 * QUERY_CAPACITY : QUERY_CAPACITY / 2);
     Phase queries = site.run("flood of queries", 10);
@@ -68,10 +68,13 @@ final class Floods {
         site.feed((triggered ? 2 * FEED_LIMIT : FEED_LIMIT / 2) - site.size.rowsPerSecond(), 0);
     Phase rows = site.run("flood of rows", 30);
     flood.stop();
-    // The flood lasts until its clients have no refused writes left to send.
-    Phase retries = site.begin("its retries");
-    site.await(flood::hasEnded, "the flood is never stored");
-    goals.atMost(RETRIES_MILLIS, Rank.LIVE_WRITES, "ms of retries", () -> retries.nanos() / MILLIS);
+    if (awaitsRetries) {
+      // The flood lasts until its clients have no refused writes left to send.
+      Phase retries = site.begin("its retries");
+      site.await(flood::hasEnded, "the flood is never stored");
+      goals.atMost(
+          RETRIES_MILLIS, Rank.LIVE_WRITES, "ms of retries", () -> retries.nanos() / MILLIS);
+    }
     site.run("recovery", 10);
     goals.holds(site.run("afterwards", 10));
     goals.writes(queries, 0.99, 1_000);

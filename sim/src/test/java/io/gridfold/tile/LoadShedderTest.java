@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.sim.ExpectedToFail;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,16 @@ class LoadShedderTest {
   }
 
   @Test
+  @ExpectedToFail("of the 2,000 that it can serve")
+  void threeTimesCapacityIsShedWithinASecond() {
+    offer(500, 2);
+    offer(3_000, 1);
+    servedPromptly = 0;
+    offer(3_000, 2);
+    assertTrue(servedPromptly >= 1_990, servedPromptly + " of the 2,000 that it can serve");
+  }
+
+  @Test
   void threeTimesCapacityIsPromptSoonAfterItsFirstSecond() {
     offer(500, 5);
     offer(3_000, 1.6);
@@ -81,6 +92,31 @@ class LoadShedderTest {
     costNanos = MILLIS / 2;
     offer(700, 5);
     assertEquals(0, turnedAway);
+  }
+
+  /** Its backlog would otherwise grow in the client, where no answer is prompt. */
+  @Test
+  @ExpectedToFail("expected: <1> but was: <0>")
+  void aFloodOnFewConnectionsIsShedToo() {
+    costNanos = MILLIS / 10;
+    for (int i = 0; i < 20_000 && turnedAway == 0; i++) {
+      passTime(queue.size() < 500 ? 0 : costNanos);
+      arrive();
+    }
+    assertEquals(1, turnedAway);
+  }
+
+  @Test
+  @ExpectedToFail("it never sheds")
+  void aNodeThatIsSlowForAWhileAnswersLateForAMinuteBeforeItSheds() {
+    offer(500, 2);
+    long startNanos = nowNanos;
+    while (turnedAway == 0) {
+      assertTrue(nowNanos - startNanos < 300 * SECONDS, "it never sheds");
+      passTime(queue.size() < 256 ? 0 : costNanos);
+      arrive();
+    }
+    assertEquals(60, (double) (nowNanos - startNanos) / SECONDS, 1);
   }
 
   /** Such clients slow themselves down. */
