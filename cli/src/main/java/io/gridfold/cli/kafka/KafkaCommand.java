@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,10 +84,13 @@ final class KafkaCommand implements Callable<Integer> {
         var writer = new RecordWriter(uploader.cluster(), dataset)) {
       var badRatio = new BadRecordRatio(keepGoing);
       Optional<String> clusterId = uploader.cluster().clusterId();
-      var records =
-          new CurrentReader(
-              () -> reading.toInputOptions(dataset, "skip", uploader.awaitTags(dataset)));
-      var sink = new RecordSink(writer, records, deadLetters, badRatio);
+      Supplier<RecordReader> readers =
+          () ->
+              new RecordReader(
+                  reading.toInputOptions(dataset, "skip", uploader.awaitTags(dataset)));
+      // A wrong option must fail before any record comes.
+      var _ = readers.get();
+      var sink = new RecordSink(writer, readers, deadLetters, badRatio);
       String name = properties.getProperty("group.id", Group.byDefault(dataset, clusterId).name());
       new KafkaIngest(properties, new Group(name.strip(), dataset, clusterId), sink, badRatio)
           .run(topics, exitAtEnd, deadLetters.folder());

@@ -27,6 +27,7 @@ final class RecordSink {
   private final Supplier<RecordReader> readers;
   private final DeadLetters deadLetters;
   private final BadRecordRatio badRatio;
+  private final List<ConsumerRecord<byte[], byte[]>> unread = new ArrayList<>();
   private final List<Read> read = new ArrayList<>();
   private long batchBytes;
   private long stored;
@@ -48,17 +49,24 @@ final class RecordSink {
     this.badRatio = badRatio;
   }
 
-  /** Starts to store the records. */
+  /** Holds the records until the next flush. */
   void add(ConsumerRecords<byte[], byte[]> polled) {
-    if (polled.isEmpty()) {
+    for (ConsumerRecord<byte[], byte[]> record : polled) {
+      records++;
+      batchBytes += RECORD_BYTES + Math.max(0, record.serializedValueSize());
+      unread.add(record);
+    }
+  }
+
+  /** The reader is made after the records came, so it knows every tag declared before them. */
+  private void startToStore() {
+    if (unread.isEmpty()) {
       return;
     }
     RecordReader reader = readers.get();
     writer.useTags(reader.options().tags());
     long nowMillis = System.currentTimeMillis();
-    for (ConsumerRecord<byte[], byte[]> record : polled) {
-      records++;
-      batchBytes += RECORD_BYTES + Math.max(0, record.serializedValueSize());
+    for (ConsumerRecord<byte[], byte[]> record : unread) {
       if (record.value() != null) {
         Parsed parsed = reader.read(record.value(), nowMillis);
         writer.add(parsed.rows());
@@ -66,6 +74,7 @@ final class RecordSink {
         read.add(new Read(record, parsed));
       }
     }
+    unread.clear();
   }
 
   /** Whether any record was added since the last flush. */
@@ -79,6 +88,7 @@ final class RecordSink {
 
   /** Returns once the cluster has acknowledged the good rows. */
   void flush() {
+    startToStore();
     RecordWriter.Outcome outcome = writer.flush();
     stored += outcome.stored();
     expired += outcome.expired();

@@ -58,11 +58,8 @@ final class RecordWriter implements AutoCloseable {
     this.dataset = dataset;
   }
 
-  /** Says what the next rows' codes mean. */
+  /** Says what the codes mean in all rows of the next flush. Call it before adding any. */
   void useTags(Tags next) {
-    if (!next.equals(tags) && batch.size() > 0) {
-      send();
-    }
     tags = next;
   }
 

@@ -98,6 +98,28 @@ class KafkaRecordsIT extends KafkaFixture {
   }
 
   @Test
+  void aRunningIngestKeepsATagFromTheMomentThatItIsDeclared() throws Exception {
+    createTopic("growing");
+    follow("growing");
+    var client = io.gridfold.client.Gridfold.at(List.of(live.url(0))).build();
+    String line = "cars,sensor=s%d,a=x,b=x,c=x lat=1,lon=2,value=7 1600000000000000000";
+    sendText("growing", line.formatted(0));
+    Gridfold.await("the first record", () -> committed(group("growing")) == 1);
+    var declared = new ArrayList<String>();
+    for (String tag : List.of("a", "b", "c")) {
+      declared.add("\"" + tag + "\":[\"x\"]");
+      client.request("PUT", "/v1/datasets/growing/tags", "{" + String.join(",", declared) + "}");
+      sendText("growing", line.formatted(declared.size()));
+      Gridfold.await("the next record", () -> committed(group("growing")) == 1 + declared.size());
+      String rows = live.get(0, "/v1/datasets/growing/readings?where=" + tag + ":x").body();
+      assertEquals(
+          List.of("s" + declared.size()),
+          rows.lines().skip(1).map(row -> row.substring(0, 2)).toList(),
+          "the readings with the tag " + tag);
+    }
+  }
+
+  @Test
   void lineProtocolNeedsNoTag() throws Exception {
     createTopic("bare");
     sendText("bare", "cars sensor=\"a\",lat=1,lon=2,value=7 1600000000000000000");
