@@ -42,4 +42,12 @@ The plain figures are twice those of the dearer query, so they probably hold the
 
 `TagsUnderFaultsTest` passed 1,000 seeds. It catches streams that stay open at a declaration, and a cut whose first tags win.
 A node of 512m took 6 million rows, each reading twice with other headings, and a filter then counted the expected 116,669. The oracles of `chaos` and `bench` know no tags.
-`recover` saves repeats, so a resend that is still in the buffer may lend its tags to the restored reading.
+
+## Two ways to wrong tags
+
+The Kafka ingest kept a dataset's tags for a second, so records that were produced just after a declaration lost the new tag for good. It now gathers a batch, asks for the tags at a fresh cut, and only then parses.
+That costs one request a batch, and polling no longer overlaps writing; neither cost was measured. Asking after each poll would have cost a request for every 500 records.
+
+`recover` saves repeats, so a resend that is still in the buffer may lend its tags to the restored reading. This is open, and `SalvageTest.aResendInTheBufferLendsNoTags` shows it.
+Saving pages in the order of their cuts would not do, since `restore` joins pages and sends several batches at once. The salvage must itself drop buffered rows that a tile or an earlier cut holds,
+which needs an index of a buffer that may exceed the memory, and a rule for chunks whose cut no surviving ledger gives.

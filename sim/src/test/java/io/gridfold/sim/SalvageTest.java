@@ -10,6 +10,8 @@ import io.gridfold.consensus.ConsensusMessage.RaftAppend;
 import io.gridfold.env.Disk;
 import io.gridfold.env.NodeId;
 import io.gridfold.node.Salvage;
+import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
 import io.gridfold.runtime.FileDisk;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.Reading;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -238,6 +241,40 @@ class SalvageTest {
     assertEquals(salvage("named").catalog(), catalog);
     assertEquals("d", catalog.datasets().getFirst().name());
     assertTrue(catalog.cut() >= rig.history().highestCut());
+  }
+
+  /** A restore sends pages in no order, so each saved copy of a reading needs its true tags. */
+  @Test
+  @ExpectedToFail("the saved headings")
+  void aResendInTheBufferLendsNoTags() throws IOException {
+    Tags tags = Tags.parse("heading");
+    var service = rig.anyNode().service().orElseThrow();
+    finish(service.declare("tagged", tags));
+    var reading = new RowsBuilder(1);
+    reading.add("bus", rig.world().nowMillis(), 1, 2, 3);
+    for (int degrees : new int[] {180, 44}) {
+      char[] codes = {(char) tags.code(new int[] {1 + degrees})};
+      finish(service.write("tagged", service.tags("tagged"), reading.build().withTags(codes)));
+    }
+    copy("whole", path -> path);
+    var headings = new HashSet<String>();
+    salvage("whole")
+        .read(
+            page -> {
+              for (int row = 0; row < page.rows().size(); row++) {
+                if (page.dataset().equals("tagged")) {
+                  headings.add(tags.textOf(page.rows().tag(row), 0));
+                }
+              }
+            },
+            _ -> {});
+    assertTrue(headings.contains("180"), headings::toString);
+    assertEquals(Set.of("180"), headings, "the saved headings");
+  }
+
+  private void finish(Future<?> call) {
+    rig.world().runFor(3 * SECONDS);
+    assertEquals(Future.State.SUCCESS, call.state(), call::toString);
   }
 
   private void retain(long millis) {
