@@ -1,6 +1,6 @@
 # Four times the load
 
-The target for the new store is 4 x Kestrel on three nodes of four cores and 16 GiB. 0.4.1 holds 1.5 x. **4 x is not held.**
+The target for the new store is 4 x Kestrel on three nodes of four cores and 16 GiB. 0.4.1 holds 1.5 x. **4 x is not held** by the commits on this page. [A later entry](getting-into-four-times-the-load.md) goes on from here.
 
 Each run had a machine to itself (32 cores of an AMD EPYC, one disk for all three nodes), with all but 52 GiB of its memory taken by a ballast:
 
