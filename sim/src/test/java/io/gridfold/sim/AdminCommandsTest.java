@@ -122,7 +122,7 @@ class AdminCommandsTest {
     var first = slow.service().orElseThrow().setRetention("noise", 60_000);
     world.runFor(300 * MILLIS);
     await(quick, node -> node.setRetention("noise", 0)).join();
-    assertEquals(UNTOUCHED, datasetsLater());
+    assertOnlyOneHorizonFell();
     assertTrue(first.isCompletedExceptionally());
   }
 
@@ -180,7 +180,7 @@ class AdminCommandsTest {
     await(quick, node -> naming(node).setRetention("noise", 60_000)).join();
     await(quick, node -> node.setRetention("noise", 0)).join();
     assertOvertaken(await(slow, node -> node.sentAfter(seen).write("noise", oneRow())));
-    assertEquals(UNTOUCHED, datasetsLater());
+    assertOnlyOneHorizonFell();
     assertEquals(0, count());
   }
 
@@ -336,7 +336,7 @@ class AdminCommandsTest {
     holdUpSlowNode();
     await(quick, node -> node.setRetention("noise", 0)).join();
     assertCutRequired(await(slow, node -> node.setRetention("noise", 60_000)));
-    assertEquals(UNTOUCHED, datasetsLater());
+    assertOnlyOneHorizonFell();
   }
 
   private void assertDeletionAtSuspendedMachineIsRefused(boolean stopsWallClock, boolean namesCut) {
@@ -515,5 +515,15 @@ class AdminCommandsTest {
     world.runUntil(done::isDone, 6 * SECONDS);
     assertTrue(done.isDone());
     return done;
+  }
+
+  /** The dataset is as it was at first, but for the record of the retention that was lifted. */
+  private void assertOnlyOneHorizonFell() {
+    List<Service.DatasetInfo> datasets = datasetsLater();
+    var fallen = datasets.getFirst().fallenHorizons();
+    assertEquals(1, fallen.size());
+    assertEquals(
+        List.of(new Service.DatasetInfo("noise", 0, 0, UNTOUCHED.getFirst().tags(), fallen)),
+        datasets);
   }
 }
