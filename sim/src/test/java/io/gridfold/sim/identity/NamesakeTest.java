@@ -44,6 +44,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NamesakeTest {
   private static final long SETTING_ASIDE_SEED = 39;
 
+  /** Here only a manifest's origin keeps a tile from being set aside. */
+  private static final long ORIGIN_SEED = 328;
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void aCloneWaitsUntilTheOriginalStops(int index) {
@@ -250,6 +253,7 @@ class NamesakeTest {
   @Test
   void aNodeThatGetsItsNameBackKeepsATilesSecondCopy() {
     everyPromiseHoldsWhileTwinsTakeTheNameFromEachOther(SETTING_ASIDE_SEED);
+    everyPromiseHoldsWhileTwinsTakeTheNameFromEachOther(ORIGIN_SEED);
   }
 
   /**
