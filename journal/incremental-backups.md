@@ -55,4 +55,5 @@ A restore into one node gave the same 2,847,000 rows as the source's export. It 
 - `--full` dropped the older objects of every hour after the horizon. Once a horizon has fallen, the cluster lacks some of those hours, so that deleted the archive. It now gives up only damaged objects.
 - A retention that was shortened and lifted between two backups left the dropped readings in the newer one. A part's stream now lists the fallen horizons.
 - A cluster on older folders uses its cuts' numbers again, so a backup missed the readings below its last cut. A manifest now names the process that wrote that cut, and any other makes the next backup full.
+  That was not enough: the old series still counted as the cluster's own, so a dataset newer than the folders was dropped as deleted, and old objects took the new tags. They are now kept as an older cluster's.
 - A restored cluster's dataset inherited the older readings by its name, even if it was deleted and made again before that cluster's first backup. A restore now notes its datasets' ids in the repository. The ledger could have held that, at the price of a new stored field.

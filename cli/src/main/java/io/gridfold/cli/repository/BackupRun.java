@@ -118,6 +118,8 @@ public final class BackupRun {
               kept.series().stream()
                   .filter(one -> one.cluster().equals(cluster) || !deleted.contains(one.name()))
                   .toList());
+    } else if (!follows) {
+      kept = kept.forked();
     }
     Manifest manifest =
         kept.next(

@@ -60,6 +60,25 @@ public record Manifest(
   }
 
   /**
+   * For a cluster that has left this backup's history: its series become an older cluster's, since
+   * its datasets, ids and tags no longer say anything about them.
+   */
+  Manifest forked() {
+    return with(
+        series.stream()
+            .map(one ->
+                new Series(
+                    one.cluster().equals(cluster) ? cluster + "/" + writer : one.cluster(),
+                    one.id(),
+                    one.name(),
+                    one.retentionMillis(),
+                    one.tags(),
+                    one.lastFall(),
+                    one.objects()))
+            .toList());
+  }
+
+  /**
    * The backup that follows this one.
    *
    * @param added the new objects, by their datasets' ids

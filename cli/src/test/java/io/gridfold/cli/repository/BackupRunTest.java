@@ -8,6 +8,7 @@ import io.gridfold.api.Service;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.reading.Hours;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tag;
 import io.gridfold.reading.Tags;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -42,6 +43,8 @@ class BackupRunTest {
   private final List<Stored> stored = new CopyOnWriteArrayList<>();
   private final AtomicInteger callsLeft = new AtomicInteger(Integer.MAX_VALUE);
   private String cluster = "first";
+  private boolean exists = true;
+  private Tags tags = Tags.NONE;
   private int datasetId = 1;
   private long retentionMillis;
   private long horizonMillis;
@@ -136,6 +139,41 @@ class BackupRunTest {
     write(3, 4, 5);
     assertEquals(4, backUp(0));
     assertEquals(0, backUp(0));
+  }
+
+  @Test
+  void aDatasetThatIsNewerThanTheOlderFoldersStays() throws IOException {
+    write(0, 1, 2);
+    backUp(Long.MAX_VALUE);
+    returnToOlderFolders();
+    exists = false;
+    backUp(Long.MAX_VALUE);
+    assertEquals(Set.of(1L, 2L, 3L), restore());
+    backUp(Long.MAX_VALUE);
+    assertEquals(Set.of(1L, 2L, 3L), restore());
+  }
+
+  @Test
+  void olderObjectsKeepTheirDeclaration() throws IOException {
+    tags = declared("truck");
+    write(0, 1, 2);
+    backUp(0);
+    returnToOlderFolders();
+    tags = declared("bus");
+    var made = begin().run(3, 0, false).manifest();
+    assertEquals(
+        List.of(declared("truck").text()),
+        made.series().stream().filter(one -> !one.objects().isEmpty()).map(Series::tags).toList());
+  }
+
+  private void returnToOlderFolders() {
+    stored.clear();
+    cut = 2;
+    writers = Map.of(0L, 11L, 1L, 12L);
+  }
+
+  private static Tags declared(String name) {
+    return Tags.NONE.grownTo(List.of(new Tag("class", List.of(name))));
   }
 
   @Test
@@ -249,11 +287,13 @@ class BackupRunTest {
     var hours = new Hours(Integer.parseInt(asked.group(1)), Integer.parseInt(asked.group(2)));
     long since = Long.parseLong("0" + asked.group(3));
     long at = asked.group(4) == null ? cut : Long.parseLong(asked.group(4));
-    var dataset =
-        new Service.DatasetInfo("speed", retentionMillis, horizonMillis, Tags.NONE, fallen);
+    var dataset = new Service.DatasetInfo("speed", retentionMillis, horizonMillis, tags, fallen);
     var writer =
         new BackupWriter(
-            new Service.Catalog(at, List.of(dataset), Map.of("speed", datasetId), writers), true);
+            exists
+                ? new Service.Catalog(at, List.of(dataset), Map.of("speed", datasetId), writers)
+                : new Service.Catalog(at, List.of(), Map.of(), writers),
+            true);
     var out = new ByteArrayOutputStream();
     out.writeBytes(writer.start());
     for (Stored one : stored) {
