@@ -55,3 +55,15 @@ In 80 s all 317 drops were to make room for a load. Of those, 104 were a keeper'
 
 Demand is an age, counted back from the newest bin. But a window that a new tile's start cuts off begins at a fixed time. So each bin that closed made the first bins look unasked until the next query.
 The keeper dropped them, missed them, and pushed the seconds out until a load was allowed. That is reasoned from the code, and a unit test has the arithmetic.
+
+## Three runs of a3720bc6: not held
+
+These had 18 to 19 minutes stored, a warm-up of 60 s and two timed minutes. No checked answer was wrong.
+
+| seed | result |
+| --- | --- |
+| 831101 | Recovered after 60 s. One minute was held, at p99 28 ms on 8.3 cores. The next had 142. The loads had all but stopped |
+| 831102 | Collapsed for good: 705,000 queries missed, and 920,000 rows a second stored |
+| 831103 | The same: 734,000 and 878,000 |
+
+In both collapses a search took 6 to 8 ms, with over 10,000 major faults a second. The start was worse than in runs 5 and 6. The longer history, change 7 or the seeds may be why.
