@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs that leave requests unserved while two nodes of three run. The README lists each. */
+/** Open bugs that leave requests unserved while two nodes of three run. The manual lists each. */
 final class KnownOutagesTest {
   private static final String UNSERVED = "two running nodes serve nothing";
 
