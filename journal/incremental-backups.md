@@ -56,4 +56,5 @@ A restore into one node gave the same 2,847,000 rows as the source's export. It 
 - A retention that was shortened and lifted between two backups left the dropped readings in the newer one. A part's stream now lists the fallen horizons.
 - A cluster on older folders uses its cuts' numbers again, so a backup missed the readings below its last cut. A manifest now names the process that wrote that cut, and any other makes the next backup full.
   That was not enough: the old series still counted as the cluster's own, so a dataset newer than the folders was dropped as deleted, and old objects took the new tags. They are now kept as an older cluster's.
+- That held only against the last backup. With another cluster's between, or after a restore that older folders undid, a dataset still counted as deleted. Each series and each note of a restore now has its own cut and writer, and the renaming of forked series is gone. A moment more than 500 leaders ago counts as lost, which keeps too much and never too little.
 - A restored cluster's dataset inherited the older readings by its name, even if it was deleted and made again before that cluster's first backup. A restore now notes its datasets' ids in the repository. The ledger could have held that, at the price of a new stored field.

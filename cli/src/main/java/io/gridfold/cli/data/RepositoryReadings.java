@@ -4,10 +4,15 @@ import io.gridfold.api.Service;
 import io.gridfold.cli.repository.DamagedObjectException;
 import io.gridfold.cli.repository.HourObject;
 import io.gridfold.cli.repository.Manifest;
+import io.gridfold.cli.repository.Moment;
 import io.gridfold.cli.repository.ObjectReader;
 import io.gridfold.cli.repository.Repository;
 import io.gridfold.cli.repository.Series;
+import io.gridfold.client.Gridfold;
+import io.gridfold.client.GridfoldException;
 import io.gridfold.http.TimeRange;
+import io.gridfold.input.BackupReader;
+import io.gridfold.reading.Hours;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
@@ -97,12 +102,14 @@ final class RepositoryReadings implements SavedReadings {
   }
 
   @Override
-  public void onTargets(String cluster, Map<String, String> ids) {
-    try {
-      if (!choice.renames()) {
-        repository.noteRestore(cluster, ids);
-      }
-    } catch (IOException e) {
+  public void onTargets(Gridfold cluster, Map<String, String> ids) {
+    if (choice.renames()) {
+      return;
+    }
+    try (var least = cluster.download("/v1/backup?part=" + new Hours(1, Hours.MOST_PARTS))) {
+      repository.noteRestore(
+          cluster.clusterId().orElse(""), Moment.of(BackupReader.ofPart(least).catalog()), ids);
+    } catch (IOException | GridfoldException e) {
       Progress.say(
           "The restore goes on unrecorded, so a backup of this cluster will know its datasets by name alone: "
               + e.getMessage());

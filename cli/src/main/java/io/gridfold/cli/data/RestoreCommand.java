@@ -109,8 +109,7 @@ public final class RestoreCommand implements Callable<Integer> {
             (dataset, tags) -> persist(() -> DeclaredTags.add(client, dataset, tags)));
         var packer = new Packer(uploader, made::id);
         saved.onTargets(
-            client.clusterId().orElse(""),
-            plan.datasets().stream().collect(Collectors.toMap(name -> name, made::id)));
+            client, plan.datasets().stream().collect(Collectors.toMap(name -> name, made::id)));
         saved.load(packer, made);
         packer.flush();
         list(client).requireSame(plan.datasets(), made);

@@ -1,6 +1,7 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
+import io.gridfold.client.Gridfold;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Function;
@@ -14,7 +15,7 @@ interface SavedReadings {
   default void verify() throws IOException {}
 
   /** Hears which datasets of which cluster are about to be filled. */
-  default void onTargets(String cluster, Map<String, String> ids) {}
+  default void onTargets(Gridfold cluster, Map<String, String> ids) {}
 
   /** Hands every reading to the packer, but perhaps not those before their datasets' horizons. */
   void load(Packer packer, Listing cluster) throws IOException;

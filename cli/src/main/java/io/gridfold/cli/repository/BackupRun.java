@@ -98,9 +98,8 @@ public final class BackupRun {
     Predicate<HourObject> isThere =
         object -> sizes.getOrDefault(object.key(), -1L) >= object.bytes();
     Service.Catalog present = presentCatalog();
-    // A cluster that was taken back to older folders uses its cuts' numbers again.
     boolean follows =
-        base.cluster().equals(cluster) && present.writerOf(base.cut()) == base.writer();
+        base.cluster().equals(cluster) && new Moment(base.cut(), base.writer()).leadsTo(present);
     long sinceCut = full || !follows ? Cuts.EVER : base.cut();
     if (number > 1 && !follows) {
       notes.accept(
@@ -111,15 +110,13 @@ public final class BackupRun {
     Map<Integer, List<HourObject>> added =
         FinishedPart.join(finished.stream().map(FinishedPart::objects).toList());
     Manifest kept = full ? withoutDamage() : base;
-    if (!base.cluster().equals(cluster)) {
-      Set<String> deleted = repository.restoredAndDeleted(cluster, catalog.ids());
+    if (!follows) {
+      Set<String> deleted = repository.restoredAndDeleted(cluster, catalog);
       kept =
           kept.with(
               kept.series().stream()
-                  .filter(one -> one.cluster().equals(cluster) || !deleted.contains(one.name()))
+                  .filter(one -> one.isOf(cluster, catalog) || !deleted.contains(one.name()))
                   .toList());
-    } else if (!follows) {
-      kept = kept.forked();
     }
     Manifest manifest =
         kept.next(

@@ -60,25 +60,6 @@ public record Manifest(
   }
 
   /**
-   * For a cluster that has left this backup's history: its series become an older cluster's, since
-   * its datasets, ids and tags no longer say anything about them.
-   */
-  Manifest forked() {
-    return with(
-        series.stream()
-            .map(one ->
-                new Series(
-                    one.cluster().equals(cluster) ? cluster + "/" + writer : one.cluster(),
-                    one.id(),
-                    one.name(),
-                    one.retentionMillis(),
-                    one.tags(),
-                    one.lastFall(),
-                    one.objects()))
-            .toList());
-  }
-
-  /**
    * The backup that follows this one.
    *
    * @param added the new objects, by their datasets' ids
@@ -93,7 +74,7 @@ public record Manifest(
     var deleted = new HashSet<String>();
     var next = new ArrayList<Series>();
     for (Series one : series) {
-      if (!one.cluster().equals(newCluster)) {
+      if (!one.isOf(newCluster, catalog)) {
         next.add(one);
       } else if (Objects.equals(catalog.ids().get(one.name()), one.id())) {
         own.put(one.id(), one);
@@ -120,6 +101,7 @@ public record Manifest(
       next.add(
           new Series(
               newCluster,
+              Moment.of(catalog),
               id,
               dataset.name(),
               dataset.retentionMillis(),

@@ -1,5 +1,6 @@
 package io.gridfold.cli.repository;
 
+import io.gridfold.api.Service;
 import io.gridfold.reading.Hours;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -47,6 +48,9 @@ public final class Repository implements Closeable {
   private static final Pattern OWN_KEY =
       Pattern.compile(
           "(?:manifests/|parts/|readings/[\\w.-]+/[-\\d]+/\\d\\dT\\d\\d-)(\\d{8})(?:-\\w+)?\\.(?:rows|json\\.gz(?:\\.\\w+\\.part)?)");
+
+  /** The datasets, by name and id, that a restore has filled. */
+  private record Restore(Moment at, Map<String, String> ids) {}
 
   final ObjectStore store;
 
@@ -163,21 +167,22 @@ public final class Repository implements Closeable {
   }
 
   /** Records which of a cluster's datasets, by name and id, a restore has filled. */
-  public void noteRestore(String cluster, Map<String, String> ids) throws IOException {
-    store.putIfAbsent(RESTORES + "/" + cluster + "/" + randomName() + JSON_END, toBytes(ids));
+  public void noteRestore(String cluster, Moment at, Map<String, String> ids) throws IOException {
+    store.putIfAbsent(
+        RESTORES + "/" + cluster + "/" + randomName() + JSON_END, toBytes(new Restore(at, ids)));
   }
 
   /** The names that were restored into a cluster, and whose restored datasets are all gone. */
-  Set<String> restoredAndDeleted(String cluster, Map<String, Integer> presentIds)
-      throws IOException {
+  Set<String> restoredAndDeleted(String cluster, Service.Catalog catalog) throws IOException {
     var gone = new HashSet<String>();
     var present = new HashSet<String>();
     for (String key : store.list(RESTORES + "/" + cluster).keySet()) {
       if (key.endsWith(JSON_END)) {
-        readJson(key)
-            .forEachEntry((name, id) ->
-                (String.valueOf(presentIds.get(name)).equals(id.asString()) ? present : gone)
-                    .add(name));
+        Restore restore = JSON.treeToValue(readJson(key), Restore.class);
+        if (restore.at.leadsTo(catalog)) {
+          restore.ids.forEach((name, id) ->
+              (String.valueOf(catalog.ids().get(name)).equals(id) ? present : gone).add(name));
+        }
       }
     }
     gone.removeAll(present);

@@ -1,5 +1,6 @@
 package io.gridfold.cli.repository;
 
+import io.gridfold.api.Service;
 import java.util.List;
 
 /**
@@ -12,6 +13,7 @@ import java.util.List;
  */
 public record Series(
     String cluster,
+    Moment savedAt,
     int id,
     String name,
     long retentionMillis,
@@ -28,6 +30,14 @@ public record Series(
   }
 
   Series with(List<HourObject> others) {
-    return new Series(cluster, id, name, retentionMillis, tags, lastFall, others);
+    return new Series(cluster, savedAt, id, name, retentionMillis, tags, lastFall, others);
+  }
+
+  /**
+   * Whether a cluster's datasets, ids and tags speak for it. If not, it counts as an older
+   * cluster's.
+   */
+  boolean isOf(String someCluster, Service.Catalog catalog) {
+    return cluster.equals(someCluster) && savedAt.leadsTo(catalog);
   }
 }

@@ -154,6 +154,43 @@ class BackupRunTest {
   }
 
   @Test
+  void itAlsoStaysIfAnotherClusterWasBackedUpBetween() throws IOException {
+    write(0, 1, 2);
+    backUp(0);
+    returnToOlderFolders();
+    exists = false;
+    for (String next : List.of("second", "first", "first")) {
+      cluster = next;
+      backUp(0);
+      assertEquals(Set.of(1L, 2L, 3L), restore(), next);
+    }
+  }
+
+  @Test
+  void aRestoreThatOlderFoldersUndoIsNoDeletion() throws IOException {
+    write(0, 1, 2);
+    backUp(0);
+    cluster = "second";
+    repository().noteRestore(cluster, new Moment(cut, 11), Map.of("speed", "1"));
+    returnToOlderFolders();
+    exists = false;
+    backUp(0);
+    assertEquals(Set.of(1L, 2L, 3L), restore());
+  }
+
+  @Test
+  void aRestoredDatasetThatIsDeletedLeavesTheBackup() throws IOException {
+    write(0, 1, 2);
+    backUp(0);
+    cluster = "second";
+    repository().noteRestore(cluster, new Moment(cut, 11), Map.of("speed", "1"));
+    stored.clear();
+    exists = false;
+    backUp(0);
+    assertEquals(Set.of(), restore());
+  }
+
+  @Test
   void olderObjectsKeepTheirDeclaration() throws IOException {
     tags = declared("truck");
     write(0, 1, 2);
