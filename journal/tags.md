@@ -48,6 +48,16 @@ A node of 512m took 6 million rows, each reading twice with other headings, and 
 The Kafka ingest kept a dataset's tags for a second, so records that were produced just after a declaration lost the new tag for good. It now gathers a batch, asks for the tags at a fresh cut, and only then parses.
 That costs one request a batch, and polling no longer overlaps writing; neither cost was measured. Asking after each poll would have cost a request for every 500 records.
 
-`recover` saves repeats, so a resend that is still in the buffer may lend its tags to the restored reading. This is open, and `SalvageTest.aResendInTheBufferLendsNoTags` shows it.
-Saving pages in the order of their cuts would not do, since `restore` joins pages and sends several batches at once. The salvage must itself drop buffered rows that a tile or an earlier cut holds,
-which needs an index of a buffer that may exceed the memory, and a rule for chunks whose cut no surviving ledger gives.
+`recover` saved every copy of a reading, so a resend that was still in the buffer could lend its tags to the restored one. `SalvageTest.aResendInTheBufferLendsNoTags` showed it.
+Now `node.FirstTags` holds back a tagged dataset's buffered rows, and gives each reading the tags of a tile that has it, or else the lowest of its earliest cut. It uses the replicas' own `LowestTags`. Only the first option of each row was built.
+
+| question | taken | not taken, and why |
+| --- | --- | --- |
+| where to settle it | in the salvage | saving pages in the order of their cuts fails, since `restore` joins pages and sends several batches at once |
+| a buffer that exceeds the memory | pieces by hash, of a sixth of the heap. Each reads the buffer again, and the tiles whose times meet the buffer's | a sort on disk needs room on a machine that has just failed. An index of the tiles is far larger than one of the buffer |
+| a chunk that the ledger has trimmed | it counts at the trim point. This matters only if its tile is lost | leaving it out would lose the last copy |
+| any other chunk that the ledger does not list | it comes last, by stream and index | putting those of forgotten streams first would let a write that never counted beat an acknowledged one |
+
+Without a current ledger, nothing on disk orders two streams' chunks. `recover` then exits with 1 anyway, and its warning names this case.
+
+The test of a tile against the buffer found a worse fault: `RunSalvage` never read the column of tags, so `recover` saved every sealed reading with null tags, and exited with 0. No test had taken tags from a tile through `recover`.

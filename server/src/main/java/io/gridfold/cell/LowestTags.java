@@ -18,6 +18,9 @@ public final class LowestTags {
   private final RowsBuilder distinct;
   private final HashIndex index = new HashIndex();
 
+  /** So many of the rows are of earlier cuts. */
+  private int settled;
+
   public LowestTags(Tags tags, int piece, int pieces, int rowsOfCut) {
     this.tags = tags;
     this.piece = piece;
@@ -38,17 +41,39 @@ public final class LowestTags {
 
   private void add(Rows rows, int row, int hash) {
     index.expect(distinct.size() + 1);
+    int slot = slotOf(rows, row, hash);
+    int earlier = index.number(slot);
+    if (earlier < 0) {
+      index.put(slot, hash, distinct.size());
+      distinct.add(rows, row);
+    } else if (earlier >= settled
+        && tags.compare(rows.tag(row), distinct.build().tag(earlier)) < 0) {
+      distinct.retag(earlier, rows.tag(row));
+    }
+  }
+
+  private int slotOf(Rows rows, int row, int hash) {
     int slot = index.first(hash);
     while (index.number(slot) >= 0
         && !RowSet.equal(distinct.build(), index.number(slot), rows, row)) {
       slot = index.next(hash, slot);
     }
-    int earlier = index.number(slot);
-    if (earlier < 0) {
-      index.put(slot, hash, distinct.size());
-      distinct.add(rows, row);
-    } else if (tags.compare(rows.tag(row), distinct.build().tag(earlier)) < 0) {
-      distinct.retag(earlier, rows.tag(row));
+    return slot;
+  }
+
+  /** Rows that are added from now on are of a later cut, and change no tags of those so far. */
+  public void endCut() {
+    settled = distinct.size();
+  }
+
+  /** Takes the tags of these rows for those that equal them, and adds none. */
+  public void adopt(Rows rows) {
+    for (int row = 0; row < rows.size() && distinct.size() > 0; row++) {
+      int hash = Hashes.reading(Hashes.sensor(rows, row), rows, row);
+      int equal = index.number(slotOf(rows, row, hash));
+      if (equal >= 0) {
+        distinct.retag(equal, rows.tag(row));
+      }
     }
   }
 

@@ -74,6 +74,7 @@ public final class RunSalvage {
       long[] lats = leaf.decode(Leaf.LAT);
       long[] times = leaf.decode(Leaf.TIME);
       long[] codes = leaf.decode(Leaf.SENSOR);
+      long[] tags = leaf.decode(Leaf.TAG);
       for (int row = 0; row < leaf.rows(); row++) {
         if (findSensor((int) codes[row])) {
           rows.add(
@@ -84,6 +85,7 @@ public final class RunSalvage {
               (int) lats[row],
               (int) lons[row],
               values[row]);
+          rows.tagLast((int) tags[row]);
         }
       }
     } catch (DamagedFileException _) {

@@ -15,6 +15,7 @@ import io.gridfold.ledger.StoredLedger;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.RowsCodec;
+import io.gridfold.reading.Tags;
 import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileFolders;
 import java.util.ArrayList;
@@ -44,6 +45,9 @@ final class ForkSalvage {
   private final Set<String> taken;
   private final Identity newest;
   private final @Nullable StoredLedger ledger;
+
+  /** Even a ledger that is not current gives the order of the chunks that it knows. */
+  private final @Nullable StoredLedger longest;
 
   /** For each folder with a sound ledger, the members that it knows. */
   private final Map<String, Group> groups = new HashMap<>();
@@ -89,14 +93,15 @@ final class ForkSalvage {
             .stream()
                 .max(Comparator.comparingLong(Identity::cut))
                 .orElse(new Identity(0, 0, 1, List.of()));
-    // One that is older than what the folders know would name tiles that are long replaced.
-    ledger =
+    longest =
         ledgers.values().stream()
-            .filter(each -> !condemned && each.cut() > 0 && each.cut() >= newest.cut())
+            .filter(each -> !condemned && each.cut() > 0)
             .max(
                 Comparator.comparingLong(StoredLedger::cut)
                     .thenComparing(each -> !each.isDamaged()))
             .orElse(null);
+    // One that is older than what the folders know would name tiles that are long replaced.
+    ledger = longest != null && longest.cut() >= newest.cut() ? longest : null;
     newest.datasets().forEach(dataset -> datasets.put(dataset.id(), dataset));
     filed.stream()
         .filter(file -> file.cut() >= newest.cut())
@@ -188,39 +193,33 @@ final class ForkSalvage {
   }
 
   /** Hands over the readings, and each thing that had to be left out. */
-  void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {
+  void read(long pieceBytes, Consumer<Export.Page> pages, Consumer<Loss> losses) {
     var chunks = new HashSet<ChunkKey>();
-    // Other horizons may be from before a longer retention, and would drop readings that count.
-    boolean current = doubt().isEmpty();
+    var savers = new TreeMap<Integer, Saver>();
+    datasets.forEach((id, dataset) -> savers.put(id, new Saver(dataset, pages)));
     folders.forEach((name, disk) -> {
       Consumer<Loss> named = loss -> losses.accept(new Loss(name + "/" + loss.what(), loss.rows()));
       for (TileFolders.Found tile : TileFolders.list(disk)) {
-        if (datasets.get(tile.dataset()) instanceof Dataset dataset) {
-          Consumer<Rows> saved =
-              rows ->
-                  pages.accept(
-                      page(dataset, current ? dataset.horizonOfTile(tile.tile()) : 0, rows));
-          new StoredTile(disk, tile.folder()).salvage(saved, named);
+        if (savers.get(tile.dataset()) instanceof Saver saver) {
+          saver.saveTile(tile.tile(), new StoredTile(disk, tile.folder()), named);
           // An unfinished copy vouches for nothing, so what it lacks is no further loss.
-          new StoredTile(disk, tile.incoming()).salvage(saved, _ -> {});
+          saver.saveTile(tile.tile(), new StoredTile(disk, tile.incoming()), _ -> {});
         }
       }
       readBuffer(
           disk,
-          (key, chunk) -> {
-            chunks.add(key);
-            for (Chunk.Part part : chunk.parts()) {
-              if (datasets.get(part.dataset()) instanceof Dataset dataset) {
-                pages.accept(
-                    page(
-                        dataset,
-                        current ? dataset.horizonOfStream(key.stream()) : 0,
-                        RowsCodec.decode(part.rows())));
-              }
+          (place, chunk) -> {
+            if (chunks.add(place.key())) {
+              chunk.parts().stream()
+                  .map(part -> savers.get(part.dataset()))
+                  .filter(Objects::nonNull)
+                  .distinct()
+                  .forEach(saver -> saver.saveChunk(disk, place, chunk, named));
             }
           },
           named);
     });
+    savers.values().forEach(saver -> saver.finish(pieceBytes));
     if (ledger != null) {
       new Shortfall(ledger, checkpoints, chunks).report(losses);
     }
@@ -272,7 +271,7 @@ final class ForkSalvage {
   }
 
   private static void readBuffer(
-      Disk disk, BiConsumer<ChunkKey, Chunk> chunks, Consumer<Loss> losses) {
+      Disk disk, BiConsumer<LogFile.Place, Chunk> chunks, Consumer<Loss> losses) {
     for (String path : LogFile.list(disk)) {
       LogScan scan = LogScan.of(disk, path);
       for (LogScan.Gap gap : scan.gaps()) {
@@ -287,22 +286,78 @@ final class ForkSalvage {
                     : path + " has damaged records, in " + bytes));
       }
       for (LogFile.Place place : scan.places()) {
-        if (LogFile.read(disk, place) instanceof Chunk chunk) {
-          chunks.accept(place.key(), chunk);
-        } else {
-          losses.accept(Loss.uncounted(path + " has a damaged record at byte " + place.offset()));
-        }
+        readChunk(disk, place, chunk -> chunks.accept(place, chunk), losses);
       }
     }
   }
 
-  private static Export.Page page(Dataset dataset, long horizonMillis, Rows rows) {
+  private static void readChunk(
+      Disk disk, LogFile.Place place, Consumer<Chunk> into, Consumer<Loss> losses) {
+    if (LogFile.read(disk, place) instanceof Chunk chunk) {
+      into.accept(chunk);
+    } else {
+      losses.accept(
+          Loss.uncounted(place.path() + " has a damaged record at byte " + place.offset()));
+    }
+  }
+
+  /** Saves one dataset's rows. If it has tags, those of the buffer wait until the end. */
+  private final class Saver {
+    private final Dataset dataset;
+    private final Consumer<Rows> saved;
+    private final @Nullable FirstTags firstTags;
+
+    /** Other horizons may be from before a longer retention, and would drop readings that count. */
+    private final boolean current = doubt().isEmpty();
+
+    Saver(Dataset dataset, Consumer<Export.Page> pages) {
+      this.dataset = dataset;
+      saved = rows -> pages.accept(new Export.Page(dataset.name(), rows));
+      Tags tags = dataset.info().tags();
+      firstTags = tags.isEmpty() ? null : new FirstTags(tags, longest);
+    }
+
+    void saveTile(int id, StoredTile tile, Consumer<Loss> losses) {
+      long horizon = current ? dataset.horizonOfTile(id) : 0;
+      FirstTags.Source again =
+          into -> tile.salvage(rows -> into.accept(since(horizon, rows)), _ -> {});
+      Consumer<Rows> into = firstTags == null ? saved : saved.andThen(firstTags.addTile(again));
+      tile.salvage(rows -> into.accept(since(horizon, rows)), losses);
+    }
+
+    void saveChunk(Disk disk, LogFile.Place place, Chunk chunk, Consumer<Loss> losses) {
+      ChunkKey key = place.key();
+      if (firstTags == null) {
+        rowsOf(key, chunk).forEach(saved);
+      } else {
+        firstTags.addChunk(
+            key,
+            rowsOf(key, chunk),
+            into -> readChunk(disk, place, again -> rowsOf(key, again).forEach(into), losses));
+      }
+    }
+
+    private Stream<Rows> rowsOf(ChunkKey key, Chunk chunk) {
+      long horizon = current ? dataset.horizonOfStream(key.stream()) : 0;
+      return chunk.parts().stream()
+          .filter(part -> part.dataset() == dataset.id())
+          .map(part -> since(horizon, RowsCodec.decode(part.rows())));
+    }
+
+    void finish(long pieceBytes) {
+      if (firstTags != null) {
+        firstTags.read(pieceBytes, saved);
+      }
+    }
+  }
+
+  private static Rows since(long horizonMillis, Rows rows) {
     var kept = new RowsBuilder(rows.size());
     for (int row = 0; row < rows.size(); row++) {
       if (rows.timeMillis()[row] >= horizonMillis) {
         kept.add(rows, row);
       }
     }
-    return new Export.Page(dataset.name(), kept.build());
+    return kept.build();
   }
 }

@@ -163,13 +163,15 @@ public final class Salvage {
   }
 
   /** Gives a fork's rows the codes of the joined tags. */
-  private void readFork(ForkSalvage fork, Consumer<Export.Page> pages, Consumer<Loss> losses) {
+  private void readFork(
+      ForkSalvage fork, long pieceBytes, Consumer<Export.Page> pages, Consumer<Loss> losses) {
     Map<String, Tags> all = tagsOf(catalog());
     Map<String, Tags> own = tagsOf(fork.catalog());
     own.entrySet()
         .removeIf(one -> !all.getOrDefault(one.getKey(), Tags.NONE).includes(one.getValue()));
     var unnamed = new TreeSet<String>();
     fork.read(
+        pieceBytes,
         page -> {
           Rows rows = page.rows();
           Tags known = own.getOrDefault(page.dataset(), Tags.NONE);
@@ -194,7 +196,12 @@ public final class Salvage {
 
   /** Hands over the readings, and each thing that had to be left out. */
   public void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {
-    forks.forEach(fork -> readFork(fork, pages, losses));
+    read(Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 6), pages, losses);
+  }
+
+  /** The same, with about so many bytes of tagged rows in memory at a time. */
+  public void read(long pieceBytes, Consumer<Export.Page> pages, Consumer<Loss> losses) {
+    forks.forEach(fork -> readFork(fork, pieceBytes, pages, losses));
     overruled.forEach(losses);
     setAside.forEach(batch ->
         losses.accept(

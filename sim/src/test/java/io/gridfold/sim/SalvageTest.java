@@ -43,6 +43,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A salvage saves all that some folders hold, and names all else that their ledger knows of. */
 class SalvageTest {
   private static final int BATCHES = 20;
+  private static final int BUSES = 5;
+  private static final Tags TAGS = Tags.parse("heading");
   private static final long DAY_MILLIS = 86_400_000;
   private static final Settings SETTINGS =
       Settings.tiny()
@@ -245,31 +247,77 @@ class SalvageTest {
 
   /** A restore sends pages in no order, so each saved copy of a reading needs its true tags. */
   @Test
-  @ExpectedToFail("the saved headings")
   void aResendInTheBufferLendsNoTags() throws IOException {
-    Tags tags = Tags.parse("heading");
-    var service = rig.anyNode().service().orElseThrow();
-    finish(service.declare("tagged", tags));
-    var reading = new RowsBuilder(1);
-    reading.add("bus", rig.world().nowMillis(), 1, 2, 3);
-    for (int degrees : new int[] {180, 44}) {
-      char[] codes = {(char) tags.code(new int[] {1 + degrees})};
-      finish(service.write("tagged", service.tags("tagged"), reading.build().withTags(codes)));
-    }
+    finish(rig.anyNode().service().orElseThrow().declare("tagged", TAGS));
+    finish(send(rig.anyNode(), 180));
+    finish(send(rig.anyNode(), 44));
     copy("whole", path -> path);
-    var headings = new HashSet<String>();
-    salvage("whole")
-        .read(
-            page -> {
-              for (int row = 0; row < page.rows().size(); row++) {
-                if (page.dataset().equals("tagged")) {
-                  headings.add(tags.textOf(page.rows().tag(row), 0));
+    assertHeadings("180", "whole");
+    copy("unordered", path -> path.startsWith("ledger/") ? null : path);
+    assertHeadings("180", "unordered");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTilesTagsOutrankTheBuffersEvenIfTheyAreNull(boolean isNull) throws IOException {
+    finish(rig.anyNode().service().orElseThrow().declare("tagged", TAGS));
+    finish(send(rig.anyNode(), isNull ? -1 : 180));
+    writeIntoFiles();
+    copy("tiles", path -> path.startsWith("tiles/") ? path : null);
+    finish(send(rig.anyNode(), 44));
+    copy("buffer", path -> path.startsWith("tiles/") ? null : path);
+    assertHeadings("44", "buffer");
+    assertHeadings(isNull ? "" : "180", "buffer", "tiles");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theLowestTagsOfTheEarliestCutWinInAnyStream(int first) throws IOException {
+    rig = Rig.start(new World(2), SETTINGS, 3, 3);
+    rig.health().await();
+    List<Member> members = rig.cluster().members();
+    finish(rig.anyNode().service().orElseThrow().declare("tagged", TAGS));
+    finish(send(members.get(first), -1, 200, 180, 190));
+    for (Member member : members) {
+      finish(send(member, 44));
+    }
+    for (Member member : members) {
+      copy(member, member.name(), path -> path.startsWith("tiles/") ? null : path);
+    }
+    assertHeadings("180", members.stream().map(Member::name).toArray(String[]::new));
+  }
+
+  /** Writes the same readings with each heading, of which -1 is null. */
+  private Future<?> send(Member gateway, int... headings) {
+    var rows = new RowsBuilder(1);
+    for (int degrees : headings) {
+      for (int bus = 0; bus < BUSES; bus++) {
+        rows.add("bus-" + bus, 1_700_000_000_000L, 1, 2, 3);
+        rows.tagLast(TAGS.code(new int[] {1 + degrees}));
+      }
+    }
+    var service = gateway.service().orElseThrow();
+    return service.write("tagged", service.tags("tagged"), rows.build());
+  }
+
+  /** Checks every saved copy, with room for the whole buffer and for a few rows of it. */
+  private void assertHeadings(String heading, String... folders) {
+    for (long pieceBytes : new long[] {1 << 20, 150}) {
+      var buses = new HashSet<String>();
+      salvage(folders)
+          .read(
+              pieceBytes,
+              page -> {
+                for (int row = 0; row < page.rows().size(); row++) {
+                  if (page.dataset().equals("tagged")) {
+                    buses.add(page.rows().sensor(row));
+                    assertEquals(heading, TAGS.textOf(page.rows().tag(row), 0));
+                  }
                 }
-              }
-            },
-            _ -> {});
-    assertTrue(headings.contains("180"), headings::toString);
-    assertEquals(Set.of("180"), headings, "the saved headings");
+              },
+              _ -> {});
+      assertEquals(BUSES, buses.size());
+    }
   }
 
   private void finish(Future<?> call) {

@@ -47,6 +47,8 @@ public final class RecoverCommand implements Callable<Integer> {
         - Writes that were never acknowledged may be included, some of them in part.
         - Datasets that were made or deleted, and retention that was set, in the last moments
           may be as they were before. Without a current ledger, dropped readings may be back.
+        - If a reading's tile or the current ledger is missing, nothing may show which of its
+          writes came first. It then has the tags of any one of them.
       After the restore, send your feed again from some minutes before these folders' nodes
       stopped. Repeats count once.\
       """;
