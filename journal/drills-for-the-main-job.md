@@ -25,7 +25,7 @@ A retried write is in doubt from its first attempt that failed with something ot
 
 ## 0.4.1
 
-The figures and commands are in [the benchmarks](../docs/benchmarks.md#a-storm-and-many-datasets); the tool was that of 48e4aa6e. In each minute of the storm:
+The figures and commands are in [the benchmarks](figures-of-0.4.1.md#a-storm-and-many-datasets); the tool was that of 48e4aa6e. In each minute of the storm:
 
 | seed | query p99, ms | queries failed | attempts at live writes that failed |
 | --- | --- | --- | --- |

@@ -81,7 +81,7 @@ leaves are scanned. With `min_value=3` on Kestrel's mix, in µs of CPU. The buil
 
 So the mean gained little. New boxes gained, repeated ones lost, and tails no longer need cells built for filters. On a third machine a filter
 cost 335 and a polygon 417, where a plain box cost 70. A third of the filter is scanning covered leaves, whose totals would take 260 MB a node for each range.
-[The cluster's figures](../docs/benchmarks.md#a-dispatchers-other-questions) now show a p99 under 50 ms for every kind. The aim of twice a box's cost is still missed.
+[The cluster's figures](figures-of-0.4.1.md#a-dispatchers-other-questions) now show a p99 under 50 ms for every kind. The aim of twice a box's cost is still missed.
 
 ## Checking
 

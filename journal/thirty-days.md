@@ -91,7 +91,7 @@ Ids stay a column of their own, no total is stored outside the segment that has 
 
 ## Ten billion readings
 
-The [figures](../docs/benchmarks.md#ten-billion-readings) are from a second pass over the same files. The first, with 1a7f6e9, found two faults:
+The [figures](figures-of-0.4.1.md#ten-billion-readings) are from a second pass over the same files. The first, with 1a7f6e9, found two faults:
 
 | seen | cause | change |
 | --- | --- | --- |
