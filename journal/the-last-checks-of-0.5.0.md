@@ -1,7 +1,7 @@
 # The last checks of 0.5.0
 
 **The question.** Does the release keep the promises of the brief and the manual while real nodes fail under load?
-This check was made apart from the writing of the code, through HTTP, the commands and the manual. Nodes, clients and checker shared five cores of a busy machine.
+This check was made apart from the writing of the code, through HTTP, the commands and the manual. Nodes, clients and checker shared five cores of a busy machine. The newest code that it covers is dfc72c52.
 
 **No run lost an acknowledged reading or gave a wrong answer.** Some runs refused requests that they owed, and four planted bugs were not caught.
 
@@ -36,7 +36,7 @@ A **record** keeps every request and reply, and compares each answer with a brut
 | 23 | Folders of every release open whole | changelog | not here; [the last record](a-record-of-tags-and-backups.md) upgraded from 0.4.1 |
 | 24 | The rules for input, tokens and limits; Kafka, Parquet, dashboards and the map | their pages | only as far as 0.4.1's examples go |
 
-**The checker can fail.** It is that of the last record, where it caught all 21 falsehoods that were planted.
+**The checker can fail.** It caught all 21 falsehoods that were planted in record 102, one at a time. Among them were a wrong count, percentile or tag, a lost or doubled row, a stale cut, and a refused write that counted.
 
 ## Finds
 
@@ -44,7 +44,7 @@ A **record** keeps every request and reply, and compares each answer with a brut
 | --- | --- | --- |
 | 1 | Three planted bugs escape their tests: `a-damaged-locator-stays`, `ignore-the-notes` and `part-of-a-hand-over-counts`. The last two stand for wrong answers. `a-checkpoint-sweeps-a-regrouping` gave no verdict in eight minutes, twice | Open. Either the tests have holes, or other code now makes those edits harmless. CI only compiles them, so it cannot notice |
 | 2 | Seven cold nodes of 512m on five cores refused 457 writes and 5 queries in their first nine seconds, as a drain began | Open. It looks like the known issue `many-cold-nodes`, since the same fault passed later in that run |
-| 3 | In a draft of erasure, `recover` saved no list of erasures, so a resent feed stored the erased readings. The folder of a node that had missed the erasure brought them back too | Not in the release's code, which has no erasure. Mend it before that lands |
+| 3 | In a draft of erasure, `recover` saved no list of erasures, so a resent feed stored the erased readings. The folder of a node that had missed the erasure brought them back too | Not in dfc72c52, which has no erasure. No later draft was checked |
 | 4 | Beside two other clusters on its cores, a restarted node needed 81 s and 86 s to heal. Before that load, it took 12 s | Open, as find 5 of [the last record](a-record-of-tags-and-backups.md). It has no test, and its cause was not shown |
 
 ## Records
@@ -72,10 +72,12 @@ Together the runs of 473af836 played 33 of the 35 kinds of fault. The first ende
 
 | seed | commit | nodes and faults | result |
 | --- | --- | --- | --- |
-| 104 | 473af836 | 3, with disks of 1g: 27 kinds | passed |
+| 104 | 473af836 | 3, with disks of 1g: 25 kinds | passed |
 | 105 | 473af836 | 7 in three zones: a loss amid a drain, a join, two lost. By mistake, other clusters shared its cores | **failed** `queries-go-on` (1,558 of 18,038) and `writes-go-on`; answers held |
 | 105 | 473af836 | the same with no other cluster, which also reached hand-overs, drains and lost zones | **failed** both again, by find 2; answers held |
 | 106 | 473af836 | 5, with TLS and tokens: the founders lost, kills | passed |
+| 113 | dfc72c52 | 3, with disks of 1g: 26 kinds, drawn from all | passed |
+| 114 | dfc72c52 | 3, with disks of 1g: `copy`, `full-disks`, `kill-all` | passed |
 
 ## Simulation
 
@@ -85,12 +87,14 @@ Together the runs of 473af836 played 33 of the 35 kinds of fault. The first ende
 | 473af836 | 3,000 storms of each of seven kinds, from 9,100,000 | passed |
 | 473af836 | the whole steps drill | passed; writes paused for 1,041 ms at most |
 | 473af836 | 305 planted bugs | 301 caught; **find 1** |
+| dfc72c52 | seeds 9,200,001 to 9,200,600, and 30 with a crowd | passed |
+| dfc72c52 | 1,000 storms of each kind, from 9,200,000 | passed |
 
 ## The examples of 0.4.1
 
 One script ran 97 commands from that manual against 0.4.1 and against 473af836, and their outputs were compared. It covers the README, the API, input options, the commands, tokens, metrics and the names of all options.
 Three requests that worked are now refused, and the changelog has their steps: a deletion and a shorter retention with no admin cut, and the time `2027-01-05 09:00-05:00`. The old commands work against new nodes.
-The Java example did not compile against either release, since the script gave it the wrong type of list.
+The Java example first failed on both, by the script's own mistake. With that mended it ran against dfc72c52, with the old client's jar and with the new.
 
 ## Never tested here
 
