@@ -67,3 +67,11 @@ These had 18 to 19 minutes stored, a warm-up of 60 s and two timed minutes. No c
 | 831103 | The same: 734,000 and 878,000 |
 
 In both collapses a search took 6 to 8 ms, with over 10,000 major faults a second. The start was worse than in runs 5 and 6. The longer history, change 7 or the seeds may be why.
+
+## Made-up searches count as demand
+
+One run at 2 x, on nodes of two cores with a pool of 2.7 GB on a busy machine, listed each index's memory. That pool is a third too small for a true half scale, and the run collapsed.
+Before any query came, thirds already counted as asked for 21 minutes back, because Practice's searches count as demand. A tile that is no longer written gets no practice, so even its keeper would give way to those thirds.
+At 4 x a layer should fill after about 16 minutes, which would explain why the runs with 18 stored were worse. That is reasoned, not shown.
+
+The branch `keepers-first` has three changes that are **neither tested nor timed**: made-up searches keep nothing in memory, a load displaces no higher rank, and a node that has not reported counts as no warmer than the asker.
