@@ -32,7 +32,7 @@ public final class PieceCells {
     final byte[] bytes = new byte[(Piece.CELLS + 1) * MOST_BYTES_A_CELL + Varints.SPARE_BYTES];
   }
 
-  private static final ThreadLocal<Room> ROOM = ThreadLocal.withInitial(Room::new);
+  private static final ThreadScratch<Room> ROOM = new ThreadScratch<>(Room::new);
 
   private final long[] words;
 

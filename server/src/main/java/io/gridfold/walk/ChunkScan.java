@@ -2,6 +2,7 @@ package io.gridfold.walk;
 
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.ThreadScratch;
 import io.gridfold.region.Extent;
 import io.gridfold.region.Points;
 
@@ -10,7 +11,7 @@ import io.gridfold.region.Points;
  * place by its region. Their positions are unpacked once for all the regions. Each thread has one.
  */
 final class ChunkScan {
-  private static final ThreadLocal<ChunkScan> OWN = ThreadLocal.withInitial(ChunkScan::new);
+  private static final ThreadScratch<ChunkScan> OWN = new ThreadScratch<>(ChunkScan::new);
 
   /** For {@link RowChunk#keepBetween}. */
   final long[] tooLow = Marks.create();
