@@ -41,3 +41,18 @@ Both had seed 910301, `--preload 16m --duration 15s --check 3`, and the tool of 
 | --- | --- | --- | --- |
 | e48499f | `--warm-up 20s --slow-write 25ms`, and no `--memory` | 11,988 queries missed, and 270,000 of 400,000 rows a second stored, on 11.7 cores. That was better than its warm-up, so it might have recovered later | 14, 9 |
 | QuestDB | `--peer-only --warm-up 40s --peer-rates 80,160,240,320` | With 17 minutes stored: 10/500/1,010 at 80 a second, 522/1,290/2,290 at 160, and 2,330/3,420/4,360 at 240. Its warm-up missed 2,378 | 3, 0 |
+
+## Against 0.4.1
+
+40900238 and 58390ee8 ran in this order on one machine, at 1.5 x. Twenty minutes were left, so the history was cut to ten minutes, about half of the workload's. No wait was over 3 s.
+
+| seed | build | queries | acknowledgements | their p99 in the warm-up | cores | a search, µs | answers |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 910501 | 0.4.1 | 1.1/11.5/24 | 8.1/29/68 | 32 | 4.75 | 237 | 24, 0 |
+| | 0.5.0 | 3.5/13.8/36 | 22/40/56 | 214 | 3.30 | 227 | 16, 0 |
+| 910502 | 0.4.1 | 1.2/12.0/28 | 10/47/95 | 36 | 4.99 | 264 | 19, 0 |
+| | 0.5.0 | 3.5/14.1/49 | 22/39/55 | 471 | 3.29 | 230 | 23, 0 |
+| 910503 | 0.4.1 | 1.2/12.5/29 | 9.3/32/46 | 35 | 5.06 | 256 | 24, 0 |
+| | 0.5.0 | not started: a deadline set beforehand was too near | | | | | |
+
+Neither warm-up of 0.5.0 was held, and all three of 0.4.1 were. The cause of those slow acknowledgements was not sought.
