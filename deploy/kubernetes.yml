@@ -64,14 +64,14 @@ spec:
                 matchLabels: { app: gridfold }
       initContainers:
         - name: own-voucher-folder
-          image: gridfold:0.5.0
+          image: gridfold:0.5.1
           command: [chown, "8400:8400", /run/gridfold]
           securityContext: { runAsUser: 0 }
           volumeMounts:
             - { name: voucher, mountPath: /run/gridfold }
       containers:
         - name: node
-          image: gridfold:0.5.0
+          image: gridfold:0.5.1
           args:
             - node
             - --name=$(POD)
