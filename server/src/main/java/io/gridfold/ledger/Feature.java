@@ -12,10 +12,13 @@ public enum Feature {
   FALLING_HORIZONS(1),
 
   /** A tile's old hours are rewritten in segments of format 4. */
-  REGROUPED_HOURS(1);
+  REGROUPED_HOURS(1),
+
+  /** A replica may say that a read has failed on a fault in the program. */
+  FAILED_READS(2);
 
   /** The highest level that this release understands. */
-  public static final int LEVEL = 1;
+  public static final int LEVEL = 2;
 
   final int level;
 
