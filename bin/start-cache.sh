@@ -4,6 +4,7 @@
 # shellcheck disable=SC2154
 
 # Sets cache_dir, and fails if there is no folder that only this user or root can write to.
+# The JVM takes a colon for the end of a cache's path, and then does not start.
 find_cache_dir() {
   if [[ -n ${GRIDFOLD_CACHE:-} ]]; then
     cache_dir=$GRIDFOLD_CACHE
@@ -15,7 +16,7 @@ find_cache_dir() {
     cache_dir=${XDG_CACHE_HOME:-${HOME:-}/.cache}/gridfold
   fi
   [[ $cache_dir != off ]] && (umask 022 && mkdir -p "$cache_dir") 2>/dev/null &&
-    cache_dir=$(readlink -f "$cache_dir") &&
+    cache_dir=$(readlink -f "$cache_dir") && [[ $cache_dir != *:* ]] &&
     [[ $(stat -c '%u %A' "$cache_dir") =~ ^(0|$EUID)\ d....-..-.$ ]]
 }
 
@@ -102,7 +103,8 @@ make_cache() {
 # The command "prepare". The lock lets one of many callers make the cache while the others wait.
 prepare() {
   [[ $* =~ ^(--memory[=\ ][^-]+)?$ ]] || fail "prepare takes only --memory. See 'gridfold prepare --help'."
-  find_cache_dir || fail "$cache_dir is no folder of this user's alone. Set GRIDFOLD_CACHE to one."
+  find_cache_dir ||
+    fail "$cache_dir is no folder of this user's alone, or has a colon. Set GRIDFOLD_CACHE to another."
   GRIDFOLD_JAVA_OPTS='' node_options "$@"
   exec 9<"$cache_dir"
   until flock -w 1 9; do ((PPID <= 1)) || [[ -d /proc/$PPID ]] || exit 1; done

@@ -71,6 +71,9 @@ class StartCacheIT {
       flipABit(changed);
     }
     assertTrue(aNewNodeMaps(cache, ""));
+
+    caches = Files.move(caches, dir.resolve("pci-0000:01"));
+    assertFalse(aNewNodeMaps(files().getFirst(), ""), "it starts, though Java takes no such path");
   }
 
   @Test
