@@ -1,6 +1,8 @@
 package io.gridfold.http;
 
 import static io.gridfold.input.BadInputException.quote;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridfold.api.Service;
 import io.gridfold.input.InputOptions;
@@ -19,6 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 record Parameters(String name, Map<String, String> values) {
   static final Pattern DATASET = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,63}");
+
+  /** Reads a request's target as Netty gives it, each byte as a character. */
+  static QueryStringDecoder decoder(String rawTarget) {
+    // curl sends UTF-8 unescaped.
+    String target = new String(rawTarget.getBytes(ISO_8859_1), UTF_8);
+    return QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target);
+  }
 
   /** Refuses a parameter that is unknown or repeated: ignoring it would answer another question. */
   static Parameters of(String rawName, QueryStringDecoder uri, @Nullable List<String> known) {

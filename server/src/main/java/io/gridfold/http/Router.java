@@ -1,8 +1,6 @@
 package io.gridfold.http;
 
 import static io.gridfold.input.BadInputException.quote;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -66,9 +64,7 @@ final class Router {
       throw new HttpError(HttpError.Code.EXPECTATION_FAILED, "Expect may only be 100-continue");
     }
     exchange.checkCluster();
-    // Netty gives each byte as a character, and curl sends UTF-8 unescaped.
-    String target = new String(request.uri().getBytes(ISO_8859_1), UTF_8);
-    var uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target);
+    QueryStringDecoder uri = Parameters.decoder(request.uri());
     Path path = Path.of(uri.rawPath());
     List<Route> routes = routesByPath.get(path.pattern);
     if (routes == null) {

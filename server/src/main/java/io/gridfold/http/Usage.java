@@ -10,6 +10,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,8 +123,21 @@ final class Usage {
    * been checked.
    */
   static String describe(HttpRequest request) {
-    String url = request.uri().replaceAll("([?&;]sensor=)[^&]*", "$1...");
+    String[] parts = request.uri().split("#", 2)[0].split("\\?", 2);
+    String url =
+        parts.length == 1
+            ? parts[0]
+            : Stream.of(parts[1].split("&", -1))
+                .map(Usage::withoutSensor)
+                .collect(Collectors.joining("&", parts[0] + "?", ""));
     String shown = url.length() > URL_CHARS ? url.substring(0, URL_CHARS) + "..." : url;
     return request.method() + " " + shown.replaceAll("[^!-~]", "?");
+  }
+
+  /** It goes by the decoded name, as the endpoints do. */
+  private static String withoutSensor(String parameter) {
+    return Parameters.decoder("?" + parameter).parameters().containsKey("sensor")
+        ? "sensor=..."
+        : parameter;
   }
 }
