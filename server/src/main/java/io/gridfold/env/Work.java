@@ -15,6 +15,8 @@ public enum Work {
   ROW_SOUGHT,
   /** Such a row that neither has ruled out, so that all its fields are compared. */
   ROW_PROBED,
+  /** A row whose sensor is decoded from a slab's file, perhaps only on the way to another. */
+  SENSOR_DECODED,
   /** A row that a hot index takes. */
   ROW_FOLDED,
   /** A row that is put in a segment's or a tail's cells. */

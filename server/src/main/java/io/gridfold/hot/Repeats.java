@@ -199,23 +199,27 @@ final class Repeats {
       }
     }
 
-    /** A number for its bin, its cell and its time, in that order. */
+    /**
+     * A number for its cell and its time, in that order, which is that of the sensors' codes. So
+     * each block of those is unpacked once.
+     */
     private long instantOf(Suspect suspect) {
       int bin = version.binAt(suspect.millis);
-      long cell = (long) bin << (HotShape.MOST_DEPTH - Slab.CELL_BITS) | suspect.cell();
-      return cell << Bins.MOST_BIN_BITS | (suspect.millis - version.millis(bin));
+      long inCells = (long) suspect.cell() * version.endBin + bin;
+      return inCells << Bins.MOST_BIN_BITS | (suspect.millis - version.millis(bin));
     }
 
     /** Brings in what will be read for those that lie in memory with the first. */
     private void fetch(List<Suspect> some) {
       Slab.View view = access.view(version.binAt(some.getFirst().millis));
       Slab slab = view.slab();
-      int count = slab.space.isFile() ? 0 : some.size();
-      while (count > 0 && some.get(count - 1).millis >= view.untilMillis()) {
-        count--;
+      if (slab.space.isFile()) {
+        return;
       }
+      var beside = new ArrayList<>(some);
+      beside.removeIf(one -> one.millis < view.fromMillis() || one.millis >= view.untilMillis());
       lines.read(slab.space);
-      for (Suspect suspect : some.subList(0, count)) {
+      for (Suspect suspect : beside) {
         instants.wantTable(slab, suspect.cell(), view.offset(suspect.millis), 1L << suspect.leaf);
         long[] directory = slab.stripes.directory(suspect.cell());
         for (int stripe = Stripes.LONS; stripe <= Stripes.LATS; stripe++) {
@@ -224,7 +228,7 @@ final class Repeats {
         }
       }
       lines.fetch();
-      for (Suspect suspect : some.subList(0, count)) {
+      for (Suspect suspect : beside) {
         instants.wantRows(slab, suspect.cell(), view.offset(suspect.millis), false);
       }
       lines.fetch();

@@ -1,5 +1,6 @@
 package io.gridfold.hot;
 
+import io.gridfold.env.Work;
 import io.gridfold.kernel.Packed;
 import java.util.Arrays;
 
@@ -23,7 +24,9 @@ import java.util.Arrays;
  * Parts have those, since most repeats are sought there, and few of their rows could name another.
  *
  * <p>A range of rows is unpacked from its block's beginning, or from where the last ended. A single
- * row is traced back through the rows that it names, each from its waypoint. One thread uses it.
+ * row is traced back through the rows that it names, each from its waypoint. A fixed sensor's rows
+ * make one long chain, so a block is unpacked instead once tracing in it has cost as much. One
+ * thread uses it.
  */
 final class SensorReader {
   static final int BLOCK_ROWS = 16_384;
@@ -45,6 +48,14 @@ final class SensorReader {
 
   private int[] codes = {};
   private int rows;
+
+  /** The block in which rows were last traced, and how many rows that has decoded. */
+  private long tracedBlock = -1;
+
+  private int tracedRows;
+
+  /** How many rows it has decoded since it last counted its work. */
+  private int decodedRows;
 
   /** The block's first bits, and the state after the last row that was read. */
   private int header;
@@ -79,12 +90,16 @@ final class SensorReader {
         for (int i = 0; i < count; i++) {
           into[at + next - from + i] = (int) Packed.get(column, row - aligned + i);
         }
-      } else if (count == 1 && sensors.hasWaypoints()) {
+      } else if (count == 1 && sensors.hasWaypoints() && number != block) {
         into[at + next - from] = trace(number, start, row);
       } else {
         unpack(number, row + count);
         System.arraycopy(codes, row, into, at + next - from, count);
       }
+    }
+    if (decodedRows > 0) {
+      Work.SENSOR_DECODED.count(decodedRows);
+      decodedRows = 0;
     }
   }
 
@@ -113,8 +128,14 @@ final class SensorReader {
         Space.FILE + file.getLong(Space.FILE + sensors.blocksAt() + Long.BYTES * (number + 1));
     block = -1;
     makeRoom(WAYPOINT_ROWS);
+    tracedRows = number == tracedBlock ? tracedRows : 0;
+    tracedBlock = number;
     int found = ~row;
     while (found < 0) {
+      if (tracedRows > row) {
+        unpack(number, row + 1);
+        return codes[row];
+      }
       int waypoint = ~found / WAYPOINT_ROWS;
       int count = ~found % WAYPOINT_ROWS + 1;
       goTo(waypoint == 0 ? beginning() : file.getLong(start + (long) Long.BYTES * waypoint));
@@ -124,6 +145,7 @@ final class SensorReader {
               ? end
               : start + (bitOf(file.getLong(start + Long.BYTES * (waypoint + 1L))) >> 3) + 1;
       readRows(file.at(from, until - from) - (bit >> 3), 0, count);
+      tracedRows += count;
       found = codes[count - 1];
     }
     return found;
@@ -186,6 +208,7 @@ final class SensorReader {
       code = (code & names) | (given & ~names);
       found[row] = (~named & names) | (given & ~names);
     }
+    decodedRows += until - from;
     bit = at;
     lastCode = code;
     lastNamed = named;

@@ -27,6 +27,8 @@ public enum Cost {
   ROW_FILTERED(35, Code.ADDING, Per.ROW),
   ROW_SOUGHT(225, Code.ADDING, Per.ROW),
   ROW_PROBED(1_300, Code.ADDING, Per.ROW),
+  /** It is part of the prices of probes and searches. */
+  SENSOR_DECODED(0, Code.ADDING, Per.ROW),
   ROW_FOLDED(195, Code.FOLDING, Per.ROW),
   ROW_BUILT(196, Code.BUILDING, Per.ROW),
   ROW_SCANNED(1.3, Code.STORED_SEARCH, Per.ROW),
@@ -98,6 +100,7 @@ public enum Cost {
       case ROW_FILTERED -> ROW_FILTERED;
       case ROW_SOUGHT -> ROW_SOUGHT;
       case ROW_PROBED -> ROW_PROBED;
+      case SENSOR_DECODED -> SENSOR_DECODED;
       case ROW_FOLDED -> ROW_FOLDED;
       case ROW_BUILT -> ROW_BUILT;
       case ROW_SCANNED -> ROW_SCANNED;
