@@ -1,5 +1,6 @@
 package io.gridfold.breakdown;
 
+import io.gridfold.env.SecretHash;
 import java.util.Arrays;
 
 /**
@@ -57,8 +58,9 @@ final class Tallies {
   }
 
   private int slot(int bucket, long key) {
-    long mixed = (key + ((long) bucket << 40)) * 0x9E3779B97F4A7C15L;
-    int slot = (int) (((mixed ^ (mixed >>> 32)) * 0x9E3779B97F4A7C15L) >>> 32) & (slots.length - 1);
+    int slot =
+        SecretHash.finish(SecretHash.term(0, key) + SecretHash.term(1, bucket))
+            & (slots.length - 1);
     for (int entry;
         (entry = slots[slot] - 1) >= 0
             && (words[entry + KEY] != key || bucket(words, entry) != bucket); ) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class Arrivals {
   private final Rows rows;
   private final int[] hashes;
+  private int[] secretHashes = {};
   private final boolean[] held;
 
   /** The rows that a filter of the rows in memory, and of the earlier arrivals, has let pass. */
@@ -99,6 +100,15 @@ public final class Arrivals {
 
   int[] hashes() {
     return hashes;
+  }
+
+  /** For a {@link RowSet}. Most rows meet none. */
+  int[] secretHashes() {
+    if (secretHashes.length < size()) {
+      secretHashes = new int[size()];
+      Arrays.setAll(secretHashes, row -> Hashes.secretReading(rows, row));
+    }
+    return secretHashes;
   }
 
   /** Whether every row has been marked as held. */

@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.SecretHash;
 import io.gridfold.reading.Rows;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -7,7 +8,8 @@ import java.nio.ByteOrder;
 
 /**
  * Hashes of sensors and readings. They only say where to look: equality is always decided on the
- * fields. Segments are ordered by them, so they are part of the file format.
+ * fields. Segments are ordered by them, so they are part of the file format. Anyone can work out
+ * readings that share one, so a table in memory takes the secret ones.
  */
 final class Hashes {
   private static final VarHandle WORD =
@@ -47,6 +49,32 @@ final class Hashes {
   static int reading(int sensorHash, Rows rows, int row) {
     long place = Pairs.of(rows.lonE7()[row], rows.latE7()[row]);
     return reading(sensorHash, rows.timeMillis()[row], place, rows.valueE6()[row]);
+  }
+
+  static int secretSensor(byte[] bytes, int from, int length) {
+    return SecretHash.finish(sensorTerms(bytes, from, length));
+  }
+
+  static int secretReading(Rows rows, int row) {
+    return SecretHash.finish(
+        SecretHash.term(0, rows.timeMillis()[row])
+            + SecretHash.term(1, Pairs.of(rows.lonE7()[row], rows.latE7()[row]))
+            + SecretHash.term(2, rows.valueE6()[row])
+            + sensorTerms(rows.sensorBytes(), rows.sensorOffsets()[row], rows.sensorLength(row)));
+  }
+
+  private static long sensorTerms(byte[] bytes, int from, int length) {
+    int place = 3;
+    long sum = SecretHash.term(place++, length);
+    int at = from;
+    for (; at + Long.BYTES <= from + length; at += Long.BYTES) {
+      sum += SecretHash.term(place++, word(bytes, at));
+    }
+    long last = 0;
+    for (; at < from + length; at++) {
+      last = last << 8 | (bytes[at] & 0xFF);
+    }
+    return sum + SecretHash.term(place, last);
   }
 
   static long word(byte[] bytes, int at) {

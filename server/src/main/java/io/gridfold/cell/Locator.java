@@ -1,6 +1,7 @@
 package io.gridfold.cell;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.SecretHash;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.walk.RowFilter;
@@ -18,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * mapped files that {@link LocatorWriter} makes, of under five bytes a row together. Any thread may
  * read it.
  *
- * <p>A <b>key</b> is a hash and a run's number. The leading bits of the hash name its bucket, and
- * the rest of the key is a 32-bit entry. Entries are in order. Each bucket has the pair of where
- * its entries end and a check of them, so a damaged byte gives an error and never hides a reading.
+ * <p>A <b>key</b> is a shuffled hash and a run's number. The leading bits of the hash name its
+ * bucket, and the rest of the key is a 32-bit entry. Entries are in order. Each bucket has the pair
+ * of where its entries end and a check of them, so a damaged byte gives an error and never hides a
+ * reading.
  */
 public record Locator(int bucketBits, MemorySegment buckets, MemorySegment entries) {
   /** Follows the last key. */
@@ -34,6 +36,7 @@ public record Locator(int bucketBits, MemorySegment buckets, MemorySegment entri
   /** The keys of a run with the number 0, in order. It reads the whole run. */
   public static LongSupplier keysOf(Run run) {
     int[] hashes = hashesOf(run);
+    Arrays.setAll(hashes, row -> SecretHash.shuffle(hashes[row]));
     Arrays.sort(hashes);
     var sorted = Arrays.stream(hashes).iterator();
     return () -> sorted.hasNext() ? key(sorted.nextInt()) : END;
@@ -104,7 +107,7 @@ public record Locator(int bucketBits, MemorySegment buckets, MemorySegment entri
       if (i % BATCH == 0) {
         warm(arrivals.hashes(), chosen, i, Math.min(count, i + BATCH));
       }
-      long key = key(arrivals.hashes()[chosen[i]]);
+      long key = key(SecretHash.shuffle(arrivals.hashes()[chosen[i]]));
       int wanted = entry(key, bucketBits);
       bucket.read(bucket(key, bucketBits));
       for (int at = 0; at < bucket.size; at++) {
@@ -134,7 +137,8 @@ public record Locator(int bucketBits, MemorySegment buckets, MemorySegment entri
   private void warm(int[] hashes, int[] chosen, int from, int until) {
     long[] ends = Scratch.get().filterWords;
     for (int i = from; i < until; i++) {
-      ends[i - from] = Pairs.high(pair(bucket(key(hashes[chosen[i]]), bucketBits)));
+      ends[i - from] =
+          Pairs.high(pair(bucket(key(SecretHash.shuffle(hashes[chosen[i]])), bucketBits)));
     }
     long last = entries.byteSize() / Integer.BYTES - 1;
     long seen = 0;

@@ -31,7 +31,7 @@ public final class LowestTags {
 
   public void add(Rows rows) {
     for (int row = 0; row < rows.size(); row++) {
-      int hash = Hashes.reading(Hashes.sensor(rows, row), rows, row);
+      int hash = Hashes.secretReading(rows, row);
       // Hashed again, since a piece's rows would otherwise crowd some of the index's slots.
       if (pieces == 1 || Math.floorMod(Hashes.reading(hash, 0, 0, 0), pieces) == piece) {
         add(rows, row, hash);
@@ -69,7 +69,7 @@ public final class LowestTags {
   /** Takes the tags of these rows for those that equal them, and adds none. */
   public void adopt(Rows rows) {
     for (int row = 0; row < rows.size() && distinct.size() > 0; row++) {
-      int hash = Hashes.reading(Hashes.sensor(rows, row), rows, row);
+      int hash = Hashes.secretReading(rows, row);
       int equal = index.number(slotOf(rows, row, hash));
       if (equal >= 0) {
         distinct.retag(equal, rows.tag(row));

@@ -2,6 +2,7 @@ package io.gridfold.cell;
 
 import io.gridfold.env.Work;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
 import io.gridfold.walk.Marks;
 import java.util.Arrays;
 
@@ -14,6 +15,9 @@ final class Probe {
   private final Arrivals arrivals;
   private final Rows rows;
   private final Scratch scratch = Scratch.get();
+
+  /** How many sensors of the leaf in hand have been read in vain. */
+  private int missedSensors;
 
   Probe(Run run, Arrivals arrivals) {
     this.run = run;
@@ -43,13 +47,50 @@ final class Probe {
         visit(scratch.level(depth).readChildren(run.image(), cells, cell), inside, depth + 1);
       } else if (inside > 0) {
         scratch.leaf.open(run, cells, cell);
-        for (int i = 0; i < inside; i++) {
-          if (holds(scratch.leaf, chosen[i], cells.hashMin(cell), cells.hashMax(cell))) {
-            arrivals.setHeld(chosen[i]);
-          }
-        }
+        markInLeaf(inside, cells.hashMin(cell), cells.hashMax(cell));
       }
     }
+  }
+
+  /**
+   * Sensors that share a hash are in no order, so each search would read them all. Once the
+   * searches have cost as much as reading the whole leaf, it does that instead.
+   */
+  private void markInLeaf(int count, int leastHash, int mostHash) {
+    Leaf leaf = scratch.leaf;
+    int[] chosen = arrivals.chosen();
+    missedSensors = 0;
+    for (int i = 0; i < count; i++) {
+      if (missedSensors > leaf.rows()) {
+        arrivals.markChosenIn(rowsOf(leaf), count);
+        return;
+      }
+      if (holds(leaf, chosen[i], leastHash, mostHash)) {
+        arrivals.setHeld(chosen[i]);
+      }
+    }
+  }
+
+  private Rows rowsOf(Leaf leaf) {
+    long[] lons = leaf.decode(Leaf.LON);
+    long[] values = leaf.decode(Leaf.VALUE);
+    long[] lats = leaf.decode(Leaf.LAT);
+    long[] times = leaf.decode(Leaf.TIME);
+    long[] codes = leaf.decode(Leaf.SENSOR);
+    Dictionary.Reader id = scratch.sensor;
+    var all = new RowsBuilder(leaf.rows());
+    for (int row = 0; row < leaf.rows(); row++) {
+      id.seek(run.sensors(), (int) codes[row]);
+      all.add(
+          id.bytes(),
+          id.from(),
+          id.length(),
+          times[row],
+          (int) lats[row],
+          (int) lons[row],
+          values[row]);
+    }
+    return all.build();
   }
 
   private boolean mayHold(Cells cells, int cell, int row) {
@@ -105,6 +146,7 @@ final class Probe {
         sensor.bytes(), sensor.from(), end, rows.sensorBytes(), offsets[row], offsets[row + 1])) {
       return true;
     }
+    missedSensors++;
     int found = Hashes.reading(sensor.hash(), rows, row);
     return (wanted <= found && hasSensor(leaf, row, from, middle, least, found))
         || (wanted >= found && hasSensor(leaf, row, middle + 1, until, found, most));

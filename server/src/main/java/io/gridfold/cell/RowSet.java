@@ -8,8 +8,8 @@ import java.util.Arrays;
 
 /**
  * Distinct rows in order of arrival, from which tails are taken. Rows with the same leading bits of
- * hash form a chain, so a row that the {@link Sieve} knows to be new is added without a search. One
- * thread adds to it, and the tile's writer may look for repeats meanwhile.
+ * secret hash form a chain, so a row that the {@link Sieve} knows to be new is added without a
+ * search. One thread adds to it, and the tile's writer may look for repeats meanwhile.
  */
 public final class RowSet {
   /** Searches share this, whichever of its tails they have. */
@@ -37,7 +37,7 @@ public final class RowSet {
   /** Adds the arrivals that are neither marked nor here already. They have met the sieve. */
   public synchronized void addNew(Arrivals arrivals, Cuts theirCuts) {
     int seen = 0;
-    for (int hash : arrivals.hashes()) {
+    for (int hash : arrivals.secretHashes()) {
       seen += heads[chain(hash)];
     }
     Scratch.get().touched += seen;
@@ -66,7 +66,7 @@ public final class RowSet {
     if (first + until - from > links.length) {
       resize(Math.max(first + until - from, 2 * first));
     }
-    int[] hashes = arrivals.hashes();
+    int[] hashes = arrivals.secretHashes();
     for (int row = from; row < until; row++) {
       link(first + row - from, hashes[row]);
     }
@@ -106,12 +106,12 @@ public final class RowSet {
   /** The rows so far. */
   public Tail tail() {
     long indexBytes = (long) Integer.BYTES * heads.length + (long) Long.BYTES * links.length;
-    return new Tail(rows.build(), cuts.build(), links, extent.bounds(), indexBytes, this);
+    return new Tail(rows.build(), cuts.build(), extent.bounds(), indexBytes, this);
   }
 
   /** Marks those of the first so many chosen arrivals that it holds. */
   synchronized void markChosen(Arrivals arrivals, int count) {
-    warm(arrivals.hashes(), arrivals.chosen(), count);
+    warm(arrivals.secretHashes(), arrivals.chosen(), count);
     for (int i = 0; i < count; i++) {
       int row = arrivals.chosen()[i];
       if (holds(arrivals, row)) {
@@ -121,7 +121,7 @@ public final class RowSet {
   }
 
   private boolean holds(Arrivals arrivals, int row) {
-    int hash = arrivals.hashes()[row];
+    int hash = arrivals.secretHashes()[row];
     for (int own = heads[chain(hash)] - 1; own >= 0; own = Pairs.low(links[own]) - 1) {
       if (Pairs.high(links[own]) == hash && equal(rows.build(), own, arrivals.rows(), row)) {
         return true;

@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.SecretHash;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Rows;
 import java.util.Arrays;
@@ -186,7 +187,7 @@ public final class Sensors {
   }
 
   private static int hash(byte[] text, int[] starts, int i) {
-    return Hashes.sensor(text, starts[i], starts[i + 1] - starts[i]);
+    return Hashes.secretSensor(text, starts[i], starts[i + 1] - starts[i]);
   }
 
   /**
@@ -288,7 +289,7 @@ public final class Sensors {
         int hash = Hashes.sensor(some, row);
         if (Integer.numberOfLeadingZeros(hash) >= zeros) {
           Turn.giveWay();
-          seen.add(hash);
+          seen.add(SecretHash.shuffle(hash));
         }
       }
     }

@@ -18,15 +18,11 @@ public final class Tail implements Part {
   private final Rows rows;
   private final Cuts cuts;
 
-  /** Each has a row's hash in its high half. */
-  private final long[] links;
-
   private final Box bounds;
   private final long indexBytes;
   private final RowSet source;
 
-  Tail(Rows rows, Cuts cuts, long[] links, Box bounds, long indexBytes, RowSet source) {
-    this.links = links;
+  Tail(Rows rows, Cuts cuts, Box bounds, long indexBytes, RowSet source) {
     this.rows = rows;
     this.cuts = cuts;
     this.bounds = bounds;
@@ -72,12 +68,9 @@ public final class Tail implements Part {
   @Override
   public void unpack(Box box, UnpackedRows draft) {
     if (box.contains(bounds)) {
-      draft.add(stored(), this::hash);
+      draft.add(stored());
     } else {
-      scan(box)
-          .forEachRemaining(some ->
-              draft.add(
-                  some, row -> Hashes.reading(Hashes.sensor(some.rows(), row), some.rows(), row)));
+      scan(box).forEachRemaining(draft::add);
     }
   }
 
@@ -102,10 +95,6 @@ public final class Tail implements Part {
     return source.equals(other.source);
   }
 
-  int hash(int row) {
-    return Pairs.high(links[row]);
-  }
-
   TailCells cells() {
     return source.cells;
   }
@@ -122,13 +111,7 @@ public final class Tail implements Part {
             Arrays.copyOfRange(rows.valueE6(), from, until),
             new int[until - from + 1],
             new byte[0]);
-    return new Tail(
-        nameless,
-        Cuts.of(lastCut(), until - from),
-        Arrays.copyOfRange(links, from, until),
-        bounds,
-        0,
-        source);
+    return new Tail(nameless, Cuts.of(lastCut(), until - from), bounds, 0, source);
   }
 
   @Override

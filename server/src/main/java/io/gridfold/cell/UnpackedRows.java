@@ -5,7 +5,6 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 
 /**
  * Rows of a run that is being built, unpacked and in no order. A row's fields share a cache line,
@@ -132,7 +131,7 @@ public final class UnpackedRows {
     }
   }
 
-  void add(StoredRows stored, IntUnaryOperator hashes) {
+  void add(StoredRows stored) {
     Rows rows = stored.rows();
     int stretch = 0;
     int layer = 0;
@@ -146,7 +145,8 @@ public final class UnpackedRows {
           layer = layers.of(stored.cuts().cut(stretch));
           layerUntil = stored.cuts().until(stretch++);
         }
-        long sensor = Pairs.of(hashes.applyAsInt(row), codes[row - from]);
+        int hash = Hashes.reading(Hashes.sensor(rows, row), rows, row);
+        long sensor = Pairs.of(hash, codes[row - from]);
         long place = Pairs.of(rows.lonE7()[row], rows.latE7()[row]);
         put(sensor, rows.timeMillis()[row], place, rows.valueE6()[row]);
         labelLast(rows.tag(row), layer);

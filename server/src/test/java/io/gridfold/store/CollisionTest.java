@@ -3,12 +3,17 @@ package io.gridfold.store;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.cell.Collisions;
+import io.gridfold.cell.LowestTags;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
 import java.util.HashSet;
 import java.util.List;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Among so many readings that differ in one field, about 18 pairs share any 32-bit hash. Equal
@@ -61,6 +66,23 @@ class CollisionTest {
       }
     }
     assertTrue(scanned.equals(new HashSet<>(all)));
+  }
+
+  /** This takes seconds. A table that compared each with all the others would hang for hours. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void readingsThatWereChosenToShareAHashHangNothing(boolean bySensor) {
+    Rows rows = bySensor ? Collisions.bySensor(ROWS) : Collisions.byValue(ROWS);
+    var rig = new Rig(StoreSettings.standard(8 << 20, 1 << 27), Feed.Kind.TRAFFIC, 1);
+    for (int send = 0; send < 3; send++) {
+      var distinct = new LowestTags(Tags.parse("heading"), 0, 1, ROWS);
+      distinct.add(rows);
+      rig.store.add(++rig.cut, distinct.batches(ROWS));
+      assertEquals(ROWS, rig.store.size().rows());
+      rig.store.foldTail();
+      rig.checkpoint();
+    }
   }
 
   private static void add(Rig rig, List<Reading> readings, long expectedRows) {
