@@ -70,6 +70,11 @@ public final class TileTallies implements SensorNames {
     return words[words.length - 1] < 0;
   }
 
+  /** How many ids it has. */
+  int sensors() {
+    return (int) words[words.length - 1];
+  }
+
   @Override
   public int id(int code, byte[] into, int at) {
     int from = ids.getAtIndex(ValueLayout.JAVA_INT, code);

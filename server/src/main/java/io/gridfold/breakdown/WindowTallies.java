@@ -11,12 +11,13 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
-/** Some tiles' tallies in the range of buckets that make one window. Any thread may use it. */
-public record WindowTallies(List<TileTallies> tiles, int fromBucket, int untilBucket) {
+/**
+ * Some tiles' tallies in the range of buckets that make one window. One thread uses it at a time.
+ */
+public record WindowTallies(PlaceTallies place, int fromBucket, int untilBucket) {
   /**
    * The distinct values, in order.
    *
@@ -37,7 +38,7 @@ public record WindowTallies(List<TileTallies> tiles, int fromBucket, int untilBu
 
   public Distribution distribution() {
     var all = new Tallies(COUNTED, Tallies.FEW_SLOTS);
-    for (TileTallies tile : tiles) {
+    for (TileTallies tile : place.tiles) {
       int end = tile.first(tile.valuesAt, tile.sensorsAt, COUNTED, untilBucket);
       for (int at = tile.first(tile.valuesAt, end, COUNTED, fromBucket); at < end; at += COUNTED) {
         all.addCount(all.entry(0, tile.words[at + KEY]), Tallies.count(tile.words, at));
@@ -57,16 +58,14 @@ public record WindowTallies(List<TileTallies> tiles, int fromBucket, int untilBu
   /** The window must have a reading. */
   public MiddleSensor middleSensor() {
     var all = new Tallies(SUMMED, Tallies.FEW_SLOTS);
-    var sensors = new DistinctSensors();
-    for (TileTallies tile : tiles) {
+    for (int index = 0; index < place.tiles.size(); index++) {
+      TileTallies tile = place.tiles.get(index);
       long[] words = tile.words;
       int end = tile.first(tile.sensorsAt, tile.idsAt, SUMMED, untilBucket);
       int first = tile.first(tile.sensorsAt, end, SUMMED, fromBucket);
-      int[] numbers = new int[(end - first) / SUMMED];
-      Arrays.setAll(numbers, at -> (int) words[first + SUMMED * at + KEY]);
-      sensors.number(tile, numbers, 0, numbers.length);
+      int[] numbers = place.sensorNumbers(index);
       for (int at = first; at < end; at += SUMMED) {
-        int entry = all.entry(0, numbers[(at - first) / SUMMED]);
+        int entry = all.entry(0, numbers[(int) words[at + KEY]]);
         all.add(entry, words, at);
       }
     }

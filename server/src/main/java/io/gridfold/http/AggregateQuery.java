@@ -1,7 +1,6 @@
 package io.gridfold.http;
 
 import io.gridfold.api.Service;
-import io.gridfold.breakdown.TileTallies;
 import io.gridfold.reading.Breakdown;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
@@ -10,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -36,11 +35,11 @@ final class AggregateQuery {
 
   private static final int TEXT_BYTES_AN_EXTRA = 32;
 
-  /** Adding up a window's tallies takes so many times their size, at most. */
-  private static final int COPIES_OF_TALLIES = 4;
-
   /** Text is held as it is built, as one array, and gzipped or as an event. */
   private static final int COPIES_OF_TEXT = 3;
+
+  /** An answer without its tallies, and its figures by place. */
+  record Answered(Service.Answer answer, IntFunction<PlaceFigures> ofPlace) {}
 
   private final String dataset;
   private final Scope scope;
@@ -48,6 +47,7 @@ final class AggregateQuery {
   private final Extras extras;
   private final AggregateFormat format;
   private final long[] edges;
+  private final List<String> names;
 
   AggregateQuery(String dataset, Scope scope, Windows windows, Extras extras) {
     this(dataset, scope, windows, extras, AggregateFormat.JSON);
@@ -61,6 +61,7 @@ final class AggregateQuery {
     this.scope = scope;
     this.windows = windows;
     edges = windows.edges();
+    names = extras.names();
   }
 
   static AggregateQuery parse(Exchange exchange, Service service, Parameters parameters) {
@@ -97,15 +98,23 @@ final class AggregateQuery {
       throw HttpError.badRequest("format=geojson gives back the features that a POST sends");
     }
     claim(exchange);
+    // Tallies can take seconds to add up, during which others need the room for the text.
+    long laterBytes =
+        extras.isEmpty()
+            ? 0
+            : Math.min(printingBytes(), COPIES_OF_TEXT * TEXT_BYTES_A_WINDOW * figures());
+    exchange.lease.grow(-laterBytes);
     exchange.await(
-        ask(service, exchange.lease, exchange.waitedNanos()),
-        answer -> {
+        ask(service, exchange, exchange.waitedNanos()),
+        answered -> {
+          Service.Answer answer = answered.answer();
           exchange.permit.searched(answer);
           HomesHeader.reply(exchange, service, dataset, scope);
           if (format == AggregateFormat.CSV || format == AggregateFormat.PROMETHEUS) {
             exchange.replyHeaders.set("Gridfold-Cut", answer.cut());
           }
-          AnswerBody.reply(exchange, format.type, workBytes(), () -> print(answer, exchange.lease));
+          exchange.lease.grow(laterBytes);
+          AnswerBody.reply(exchange, format.type, textBytes(), () -> print(answered));
         });
   }
 
@@ -122,10 +131,14 @@ final class AggregateQuery {
                 * Permit.PARTS_A_REQUEST
                 * Math.ceilDiv(figures(), Permit.PARTS_A_REQUEST));
     scope.lease(exchange.lease);
-    if (textBytes() > Shared.INLINE_BYTES) {
-      exchange.lease.grow(
-          figures() * HEAP_BYTES_A_WINDOW + COPIES_OF_TEXT * (echoedBytes() + extraBytes()));
-    }
+    exchange.lease.grow(printingBytes());
+  }
+
+  /** The heap for the windows, their totals and their text. */
+  private long printingBytes() {
+    return textBytes() > Shared.INLINE_BYTES
+        ? figures() * HEAP_BYTES_A_WINDOW + COPIES_OF_TEXT * (echoedBytes() + extraBytes())
+        : 0;
   }
 
   private long figures() {
@@ -133,7 +146,7 @@ final class AggregateQuery {
   }
 
   private long extraBytes() {
-    return figures() * extras.names().size() * TEXT_BYTES_AN_EXTRA;
+    return figures() * names.size() * TEXT_BYTES_AN_EXTRA;
   }
 
   /** How much of the body the reply repeats. */
@@ -153,17 +166,16 @@ final class AggregateQuery {
     return figures() * TEXT_BYTES_A_WINDOW + echoedBytes() + extraBytes();
   }
 
-  /** For choosing the thread that prints, which also adds up the tallies. */
-  long workBytes() {
-    return extras.isEmpty() ? textBytes() : Math.max(Shared.BULK_BYTES, textBytes());
-  }
-
   /** Before a scan it asks for the totals, which show quickly whether that would be too long. */
-  CompletableFuture<Service.Answer> ask(
-      Service service, MemoryBudget.Lease lease, long waitedNanos) {
+  CompletableFuture<Answered> ask(Service service, Exchange exchange, long waitedNanos) {
+    var whole = new CompletableFuture<Answered>();
     CompletableFuture<Service.Answer> totals = service.aggregate(dataset, parts(null), waitedNanos);
     if (extras.isEmpty()) {
-      return totals;
+      then(
+          whole,
+          totals,
+          answer -> whole.complete(new Answered(answer, place -> figuresOf(answer, place))));
+      return whole;
     }
     long arrivedAtNanos = System.nanoTime() - waitedNanos;
     Breakdown breakdown =
@@ -172,25 +184,38 @@ final class AggregateQuery {
                 extras.sensors(),
                 windows.stretches(),
                 Breakdown.MOST_WORDS)
-            .within(lease.mostBytes() / (1 + COPIES_OF_TALLIES) / Long.BYTES);
-    var whole = new CompletableFuture<Service.Answer>();
-    var _ =
-        endingWith(whole, totals)
-            .thenCompose(first -> {
-              extras.requireFew(readings(first));
-              return endingWith(
-                  whole,
-                  service.aggregate(dataset, parts(breakdown), System.nanoTime() - arrivedAtNanos));
-            })
-            .handle((answer, failure) ->
-                failure == null ? whole.complete(answer) : whole.completeExceptionally(failure));
+            .within(exchange.lease.mostBytes() / (1 + Tallying.COPIES) / Long.BYTES);
+    Consumer<Service.Answer> addUp =
+        answer ->
+            new Tallying(scope, windows, extras, answer, requireFew(answer), whole)
+                .start(exchange, arrivedAtNanos + Tallying.MOST_NANOS);
+    then(
+        whole,
+        totals,
+        first -> {
+          var _ = requireFew(first);
+          long sinceNanos = System.nanoTime() - arrivedAtNanos;
+          then(whole, service.aggregate(dataset, parts(breakdown), sinceNanos), addUp);
+        });
     return whole;
   }
 
-  private static <T> CompletableFuture<T> endingWith(
-      CompletableFuture<?> whole, CompletableFuture<T> step) {
+  /** Goes on after a step. A failure ends the whole, and the end of the whole cancels the step. */
+  private static <T> void then(
+      CompletableFuture<?> whole, CompletableFuture<T> step, Consumer<T> next) {
     var _ = whole.handle((_, _) -> step.cancel(false));
-    return step;
+    var _ =
+        step.handle((result, failure) -> {
+          if (failure != null) {
+            return whole.completeExceptionally(failure);
+          }
+          try {
+            next.accept(result);
+            return true;
+          } catch (RuntimeException thrown) {
+            return whole.completeExceptionally(thrown);
+          }
+        });
   }
 
   private List<Buckets> parts(@Nullable Breakdown breakdown) {
@@ -200,85 +225,38 @@ final class AggregateQuery {
         : parts.stream().map(part -> part.with(windows.fold(), breakdown)).toList();
   }
 
-  private int spans() {
-    return windows.fold() == null ? edges.length - 1 : windows.count();
-  }
-
   /** A bucket for each window, for one feature of the body or for the URL's one place. */
   private Totals totals(Service.Answer answer, int place) {
     Totals spans =
         scope.features() instanceof Features features
-            ? features.groups.spans(answer.totals(), place, spans())
+            ? features.groups.spans(answer.totals(), place, windows.spans(edges))
             : Figures.addParts(answer);
     return windows.ranges().size() == 1 ? spans : windows.combine(edges, spans);
   }
 
-  /** The counts of all the places' windows together. */
-  private long readings(Service.Answer answer) {
+  /** Gives each place's totals, or throws a 413 if their counts add up to too many to scan. */
+  private List<PlaceFigures> requireFew(Service.Answer answer) {
+    var places = new ArrayList<PlaceFigures>();
     long readings = 0;
     for (int place = 0; place < scope.places(); place++) {
-      Totals totals = totals(answer, place);
+      places.add(figuresOf(answer, place));
       for (int window = 0; window < windows.count(); window++) {
-        readings += totals.count(window);
+        readings += places.getLast().totals().count(window);
       }
     }
-    return readings;
+    extras.requireFew(readings);
+    return places;
   }
 
-  private PlaceFigures figuresOf(
-      Service.Answer answer, int place, List<String> names, AtomicLong pairs) {
-    Totals totals = totals(answer, place);
-    if (names.isEmpty()) {
-      return new PlaceFigures(totals, names, names);
-    }
-    RegionGroups groups = scope.features() instanceof Features features ? features.groups : null;
-    List<List<long[]>> parts =
-        groups == null ? answer.tallies() : List.of(answer.tallies().get(groups.partOf(place)));
-    List<TileTallies> tiles = parts.stream().flatMap(List::stream).map(TileTallies::new).toList();
-    int firstBucket = groups == null ? 0 : groups.placeOf(place) * spans();
-    var figures = new ArrayList<String>();
-    for (int window = 0; window < windows.count(); window++) {
-      int values =
-          extras.addFigures(
-              windows.tallies(window, edges, tiles, firstBucket), totals.count(window), figures);
-      if (pairs.addAndGet(values) > Extras.MOST_PAIRS) {
-        throw Extras.tooLarge(
-            "percentiles may count "
-                + Extras.MOST_PAIRS
-                + " distinct pairs of window and value, but this has more");
-      }
-    }
-    return new PlaceFigures(totals, names, figures);
+  /** Its extras are yet to be added. */
+  private PlaceFigures figuresOf(Service.Answer answer, int place) {
+    return new PlaceFigures(totals(answer, place), names, new ArrayList<>());
   }
 
-  /** The lease covers the tallies while they are added up. */
-  byte[] print(Service.Answer answer, MemoryBudget.Lease lease) {
+  byte[] print(Answered answered) {
     scope.tags().requireUnchanged();
-    if (extras.isEmpty()) {
-      return print(answer);
-    }
-    extras.requireFew(readings(answer));
-    var ofParts =
-        answer.tallies().stream()
-            .mapToLong(
-                part -> part.stream().mapToLong(words -> (long) Long.BYTES * words.length).sum())
-            .summaryStatistics();
-    long bytes =
-        ofParts.getSum()
-            + COPIES_OF_TALLIES * (scope.features() == null ? ofParts.getSum() : ofParts.getMax());
-    MemoryBudget.Lease own = lease.another();
-    own.resize(bytes);
-    try {
-      return print(answer);
-    } finally {
-      own.resize(0);
-    }
-  }
-
-  private byte[] print(Service.Answer answer) {
-    List<String> names = extras.names();
-    var pairs = new AtomicLong();
-    IntFunction<PlaceFigures> ofPlace = place -> figuresOf(answer, place, names, pairs);
+    Service.Answer answer = answered.answer();
+    IntFunction<PlaceFigures> ofPlace = answered.ofPlace();
     return switch (format) {
       case JSON -> printJson(answer, ofPlace);
       case CSV -> CsvReply.print(scope.features(), windows, names, ofPlace);

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -176,6 +177,11 @@ final class Exchange {
           },
           pool);
     }
+  }
+
+  /** See {@link FairWork#inTurns}. Any thread may call this. */
+  void computeInTurns(BooleanSupplier turn) {
+    shared.longWork.inTurns(client, turn);
   }
 
   /** Cancelling would not stop the work, which holds its memory until it ends. */

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +19,12 @@ final class FairWork {
     final LinkedHashMap<Client, Group> members = new LinkedHashMap<>();
     final ArrayDeque<Runnable> tasks = new ArrayDeque<>(1);
 
-    void add(List<Client> keys, Runnable task) {
+    ArrayDeque<Runnable> tasksOf(List<Client> keys) {
       Group group = this;
       for (Client key : keys) {
         group = group.members.computeIfAbsent(key, _ -> new Group());
       }
-      group.tasks.add(task);
+      return group.tasks;
     }
 
     @Nullable Runnable take() {
@@ -43,20 +44,38 @@ final class FairWork {
   private final Executor pool;
   private final Group waiting = new Group();
 
-  /** How many more tasks the pool may be given. One for each core keeps it busy. */
-  private int places = Runtime.getRuntime().availableProcessors();
+  /** How many more tasks the pool may be given. */
+  private int places;
 
-  FairWork(Executor pool) {
+  /** One place for each thread keeps the pool busy. */
+  FairWork(Executor pool, int places) {
     this.pool = pool;
+    this.places = places;
   }
 
   Executor of(Client client) {
     return task -> {
       synchronized (this) {
-        waiting.add(client.groups(), task);
+        waiting.tasksOf(client.groups()).add(task);
       }
       startNext(0);
     };
+  }
+
+  /**
+   * Runs long work, a turn at a time, for as long as it returns true. Other clients come between
+   * the turns, but the same client's later work does not, so that the earliest ends in time.
+   */
+  void inTurns(Client client, BooleanSupplier turn) {
+    of(client).execute(() -> takeTurn(client, turn));
+  }
+
+  private void takeTurn(Client client, BooleanSupplier turn) {
+    if (turn.getAsBoolean()) {
+      synchronized (this) {
+        waiting.tasksOf(client.groups()).addFirst(() -> takeTurn(client, turn));
+      }
+    }
   }
 
   private void startNext(int freed) {

@@ -34,16 +34,25 @@ final class MemoryBudget {
   /** One request's share. Any thread may use it, one at a time. */
   final class Lease extends MemoryQueue.Claim {
     private final Client client;
+    private final boolean lasting;
     private volatile boolean closed;
 
     Lease(Client client) {
+      this(client, false);
+    }
+
+    private Lease(Client client, boolean lasting) {
       queue.super();
+      this.lasting = lasting;
       this.client = client;
     }
 
-    /** A further share for the same client, which its holder must give back. */
-    Lease another() {
-      return new Lease(client);
+    /**
+     * A further share for the same client, which its holder must give back. It is held for seconds,
+     * longer than a write waits for room, so it leaves free as much as the client holds.
+     */
+    Lease lasting() {
+      return new Lease(client, true);
     }
 
     /** From now on it can only shrink, which ends any work that would take more. */
@@ -105,7 +114,9 @@ final class MemoryBudget {
       long heldBytes = leases.heldBy(client) + newBytes - bytes();
       long smallBytes = limitBytes / 64;
       long reserveBytes =
-          newBytes > smallBytes ? Math.max(heldBytes / 7, smallBytes) : heldBytes / 15;
+          lasting
+              ? heldBytes
+              : newBytes > smallBytes ? Math.max(heldBytes / 7, smallBytes) : heldBytes / 15;
       long largestBytes = Math.max(newBytes, leases.mostBesides(client));
       return Math.max(limitBytes - reserveBytes, largestBytes + spareBytes);
     }

@@ -32,6 +32,10 @@ final class Shared {
   final WatchLimit watches;
   final RateLimit strangersRate =
       new RateLimit(HttpLimits.STRANGERS_REQUESTS_A_SECOND, System.nanoTime());
+
+  /** For adding up tallies. They queue apart, so that no write waits behind its own client's. */
+  final FairWork longWork;
+
   private final FairWork quickWork;
   private final FairWork bulkWork;
 
@@ -47,8 +51,11 @@ final class Shared {
     meters = new HttpMeters(recorder);
     audit = new Audit(recorder, settings.log());
     stranger = new Account(Set.of(), Grant.UNLIMITED, null, audit.of(Audit.UNKNOWN));
-    quickWork = new FairWork(settings.quickWork());
-    bulkWork = new FairWork(settings.bulkWork());
+    int cores = Runtime.getRuntime().availableProcessors();
+    // Two that shared a thread would both be late.
+    longWork = new FairWork(settings.bulkWork(), Math.ceilDiv(cores, 2));
+    quickWork = new FairWork(settings.quickWork(), cores);
+    bulkWork = new FairWork(settings.bulkWork(), cores);
   }
 
   /** Where to parse or print so many bytes: null for on the event loop itself. */

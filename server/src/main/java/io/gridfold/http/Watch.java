@@ -50,7 +50,7 @@ final class Watch {
   private final Set<Exchange> streams = new LinkedHashSet<>();
   private final ScheduledFuture<?> ticks;
   private final @Nullable ScheduledFuture<?> keepAlives;
-  private @Nullable CompletableFuture<Service.Answer> asked;
+  private @Nullable CompletableFuture<AggregateQuery.Answered> asked;
   private Scope scope;
 
   Watch(Key key, Service service, Shared shared, long eventBytes) {
@@ -111,19 +111,23 @@ final class Watch {
       return;
     }
     Permit permit = audience.getFirst().permit;
-    MemoryBudget.Lease lease = audience.getFirst().lease;
     try {
       permit.repeat();
-      asked = query.ask(service, lease, 0);
+      asked = query.ask(service, audience.getFirst(), 0);
     } catch (HttpError refusal) {
       asked = CompletableFuture.failedFuture(refusal);
     }
     Executor printer =
         Objects.requireNonNullElse(
-            shared.poolFor(audience.getFirst().client, query.workBytes()), key.loop());
+            shared.poolFor(audience.getFirst().client, query.textBytes()), key.loop());
     asked
-        .thenApplyAsync(permit::searched, key.loop())
-        .thenApplyAsync(answer -> event("data: ", query.print(answer, lease)), printer)
+        .thenApplyAsync(
+            answered -> {
+              permit.searched(answered.answer());
+              return answered;
+            },
+            key.loop())
+        .thenApplyAsync(answered -> event("data: ", query.print(answered)), printer)
         .whenCompleteAsync(
             (event, failure) -> {
               asked = null;

@@ -60,12 +60,12 @@ final class WatchEndpoint {
     exchange.leaseHead();
     shared.watches.admit(exchange);
     exchange.await(
-        query.ask(service, exchange.lease, exchange.waitedNanos()),
-        answer -> {
-          exchange.permit.searched(answer);
+        query.ask(service, exchange, exchange.waitedNanos()),
+        answered -> {
+          exchange.permit.searched(answered.answer());
           exchange.compute(
-              query.workBytes(),
-              () -> query.print(answer, exchange.lease),
+              query.textBytes(),
+              () -> query.print(answered),
               first -> {
                 exchange
                     .channel

@@ -1,6 +1,6 @@
 package io.gridfold.http;
 
-import io.gridfold.breakdown.TileTallies;
+import io.gridfold.breakdown.PlaceTallies;
 import io.gridfold.breakdown.WindowTallies;
 import io.gridfold.input.Times;
 import io.gridfold.reading.Box;
@@ -115,8 +115,13 @@ record Windows(List<TimeRange> ranges, @Nullable Fold fold) {
     return bounds.toLongArray();
   }
 
+  /** How many buckets a place has in an answer, given the {@link #edges}. */
+  int spans(long[] edges) {
+    return fold == null ? edges.length - 1 : count();
+  }
+
   /** A window's tallies, from those of a place whose spans lie between the {@link #edges}. */
-  WindowTallies tallies(int window, long[] edges, List<TileTallies> tiles, int firstBucket) {
+  WindowTallies tallies(int window, long[] edges, PlaceTallies tiles, int firstBucket) {
     if (fold != null) {
       return new WindowTallies(tiles, firstBucket + window, firstBucket + window + 1);
     }

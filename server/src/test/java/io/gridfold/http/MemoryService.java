@@ -7,16 +7,21 @@ import io.gridfold.api.LostReadings;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
+import io.gridfold.breakdown.BreakdownVisitor;
+import io.gridfold.cell.RowSet;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Cuts;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Scan;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.StoredRows;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Geometry;
+import io.gridfold.walk.Walk;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -118,8 +123,27 @@ final class MemoryService implements Service {
     queries.incrementAndGet();
     return answer(() -> {
       List<Totals> totals = parts.stream().map(part -> scan(find(dataset), part)).toList();
-      return new Answer(cut, totals, parts.stream().map(part -> shares(dataset, part)).toList(), 1);
+      return new Answer(
+          cut,
+          totals,
+          parts.stream().map(part -> shares(dataset, part)).toList(),
+          parts.stream().map(part -> tallies(dataset, part)).toList(),
+          1);
     });
+  }
+
+  /** As one tile would pack them. */
+  private List<long[]> tallies(String dataset, Buckets part) {
+    if (part.breakdown() == null) {
+      return List.of();
+    }
+    var rows = new RowsBuilder(0);
+    find(dataset).forEach(r -> rows.add(r.sensor, r.time, r.lat, r.lon, r.value));
+    var visitor = new BreakdownVisitor(part.count(), part.breakdown());
+    new RowSet(0)
+        .with(new StoredRows(rows.build(), Cuts.of(1, rows.size())))
+        .offer(0, Walk.of(Box.ALL, part, visitor));
+    return List.of(visitor.pack());
   }
 
   /** A piece's readings, as if two tiles held them. */

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.breakdown.PlaceTallies;
 import io.gridfold.breakdown.TileTallies;
 import io.gridfold.breakdown.WindowTallies;
 import io.gridfold.reading.Box;
@@ -195,7 +196,7 @@ class TaggedQuestionsTest {
       if (tile.wereDropped()) {
         assertEquals(100, breakdown.mostWords());
       } else if (values.length > 0) {
-        var window = new WindowTallies(List.of(tile), bucket, bucket + 1);
+        var window = new WindowTallies(new PlaceTallies(List.of(tile)), bucket, bucket + 1);
         assertArrayEquals(
             values,
             LongStream.rangeClosed(1, values.length).map(window.distribution()::at).toArray());

@@ -7,6 +7,7 @@ import io.gridfold.api.Export;
 import io.gridfold.api.Service;
 import io.gridfold.api.Service.Answer;
 import io.gridfold.api.Service.Written;
+import io.gridfold.breakdown.PlaceTallies;
 import io.gridfold.breakdown.TileTallies;
 import io.gridfold.breakdown.WindowTallies;
 import io.gridfold.input.WhereText;
@@ -215,7 +216,7 @@ public final class TaggedFeed {
     var figures = new HashMap<Integer, Figures>();
     for (int window = 0; window < totals.buckets(); window++) {
       if (totals.count(window) > 0) {
-        var tallies = new WindowTallies(tiles, window, window + 1);
+        var tallies = new WindowTallies(new PlaceTallies(tiles), window, window + 1);
         WindowTallies.MiddleSensor middle = tallies.middleSensor();
         figures.put(
             window,
