@@ -193,12 +193,19 @@ public final class RowFilter {
     regions[place].keep(bounds, points, marks);
   }
 
-  /**
-   * Shortens a list of up to {@link RowChunk#MOST_ROWS} rows to those that count in its first
-   * place, and returns their number.
-   */
+  /** Shortens a list of rows to those that count in its first place, and returns their number. */
   public int keep(Rows rows, int[] listed, int count) {
-    return takesAll() || count == 0 ? count : ChunkScan.get().keep(this, rows, listed, count);
+    if (takesAll() || count == 0) {
+      return count;
+    }
+    int kept = ChunkScan.get().keep(this, rows, listed, Math.min(count, RowChunk.MOST_ROWS));
+    for (int from = RowChunk.MOST_ROWS; from < count; from += RowChunk.MOST_ROWS) {
+      int[] chunk = Arrays.copyOfRange(listed, from, Math.min(count, from + RowChunk.MOST_ROWS));
+      int more = ChunkScan.get().keep(this, rows, chunk, chunk.length);
+      System.arraycopy(chunk, 0, listed, kept, more);
+      kept += more;
+    }
+    return kept;
   }
 
   /** The numbers of the rows that it takes. */
