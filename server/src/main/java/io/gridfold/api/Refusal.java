@@ -17,7 +17,9 @@ public final class Refusal extends RuntimeException {
     /** Overloaded or out of disk. Nothing was stored. */
     OVERLOADED,
     /** No majority or no whole answer in time. A write counts whole or not at all. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** A read has met a fault in this program. */
+    FAILED
   }
 
   private final Reason reason;
@@ -25,6 +27,10 @@ public final class Refusal extends RuntimeException {
   public Refusal(Reason reason, String message) {
     super(message, null, false, false);
     this.reason = reason;
+  }
+
+  public static Refusal failedRead() {
+    return new Refusal(Reason.FAILED, "a node failed on this request; its log says why");
   }
 
   public Reason reason() {

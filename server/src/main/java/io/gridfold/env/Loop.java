@@ -38,6 +38,14 @@ public interface Loop extends Executor {
         });
   }
 
+  /**
+   * Takes an unexpected failure of work that only reads. Such work leaves no state behind, so a
+   * real node logs it and goes on, while a test stops at it. Any thread may call this.
+   */
+  default void onReadFailed(RuntimeException failure) {
+    throw failure;
+  }
+
   /** Does some work on another executor, and hands its result back on this loop. */
   default <T extends @Nullable Object> void offload(
       Executor executor, Supplier<T> work, Consumer<T> then) {

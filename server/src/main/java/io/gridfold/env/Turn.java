@@ -9,9 +9,9 @@ import java.util.function.BooleanSupplier;
 public final class Turn {
   private static final ThreadLocal<Runnable> RULE = ThreadLocal.withInitial(() -> () -> {});
 
-  /** Unwinds work that is no longer wanted. */
-  private static final class Abandoned extends RuntimeException {
-    Abandoned() {
+  /** Unwinds work that is no longer wanted. Code that catches failures must let it pass. */
+  public static final class Abandoned extends RuntimeException {
+    private Abandoned() {
       super(null, null, false, false);
     }
   }

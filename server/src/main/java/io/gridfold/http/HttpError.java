@@ -1,20 +1,15 @@
 package io.gridfold.http;
 
 import io.gridfold.api.Refusal;
+import io.gridfold.env.FaultLog;
 import io.gridfold.input.BadInputException;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicLong;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tools.jackson.core.JsonGenerator;
 
 /** A refusal as the client sees it: a status, a code and a message that names the cause. */
 final class HttpError extends RuntimeException {
-  private static final Logger LOG = LoggerFactory.getLogger(HttpError.class);
-  private static final AtomicLong QUIET_UNTIL_NANOS = new AtomicLong(System.nanoTime());
-
   /** The error codes, which are these names in lower case. */
   enum Code {
     BAD_REQUEST(400),
@@ -91,6 +86,7 @@ final class HttpError extends RuntimeException {
                 case ADMIN_CUT_REQUIRED -> Code.ADMIN_CUT_REQUIRED;
                 case OVERLOADED -> Code.OVERLOADED;
                 case UNAVAILABLE -> Code.UNAVAILABLE;
+                case FAILED -> Code.INTERNAL;
               },
               String.valueOf(refusal.getMessage()));
       case BadInputException bad ->
@@ -100,23 +96,10 @@ final class HttpError extends RuntimeException {
               bad.line());
 
       default -> {
-        log(failure);
+        FaultLog.log(failure);
         yield new HttpError(Code.INTERNAL, "the node failed on this request; its log says why");
       }
     };
-  }
-
-  /** A client that has found such a fault could otherwise flood the log. */
-  private static void log(Throwable failure) {
-    long now = System.nanoTime();
-    long quietUntil = QUIET_UNTIL_NANOS.get();
-    if (now - quietUntil >= 0
-        && QUIET_UNTIL_NANOS.compareAndSet(quietUntil, now + Audit.PERIOD.toNanos())) {
-      LOG.error(
-          "A request failed on a fault in this program; please report it. Others are not logged for {} s",
-          Audit.PERIOD.toSeconds(),
-          failure);
-    }
   }
 
   byte[] toJson() {

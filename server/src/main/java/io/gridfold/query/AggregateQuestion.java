@@ -3,6 +3,7 @@ package io.gridfold.query;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.breakdown.TileTallies;
+import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.reading.Breakdown;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Totals over some buckets of one dataset. */
 final class AggregateQuestion implements Question {
+  private final Loop loop;
   private final String dataset;
   private final List<Buckets> parts;
   private final int mostShares;
@@ -34,11 +36,13 @@ final class AggregateQuestion implements Question {
 
   /** {@code mostShares} bounds a question of many parts. The map bounds any other. */
   AggregateQuestion(
+      Loop loop,
       String dataset,
       List<Buckets> parts,
       int mostShares,
       TallyRoom room,
       CompletableFuture<Service.Answer> future) {
+    this.loop = loop;
     this.mostShares = mostShares;
     this.dataset = dataset;
     this.parts = parts;
@@ -93,6 +97,17 @@ final class AggregateQuestion implements Question {
 
   @Override
   public void onShare(Share share, NodeId node, long[] packed) {
+    try {
+      add(share, packed);
+    } catch (RuntimeException thrown) {
+      future.completeExceptionally(ReadFailures.refusal(loop, thrown));
+    }
+    if (!nodes.contains(node)) {
+      nodes.add(node);
+    }
+  }
+
+  private void add(Share share, long[] packed) {
     if (tallies != null && parts.get(share.part()).breakdown() instanceof Breakdown asked) {
       new TileTallies(packed).addTotalsTo(totals.get(share.part()));
       if (tallies.add(share.part(), asked, packed) instanceof Refusal refusal) {
@@ -102,9 +117,6 @@ final class AggregateQuestion implements Question {
       totals.get(share.part()).addPacked(packed);
     } else {
       pieces.get(share.part()).add(PieceCells.unpack(packed, totals.get(share.part())));
-    }
-    if (!nodes.contains(node)) {
-      nodes.add(node);
     }
   }
 

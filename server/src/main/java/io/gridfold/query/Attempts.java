@@ -2,6 +2,7 @@ package io.gridfold.query;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Tile;
 import io.gridfold.peer.Peers;
 import io.gridfold.peer.Retry;
 import io.gridfold.peer.Retry.Verdict;
@@ -26,6 +27,8 @@ final class Attempts {
     FULL,
     /** It does not have the tile. */
     LACKING,
+    /** Its search threw an unexpected exception. */
+    FAILED,
     /** It no longer has the cut or the box. Nor will the others, so no further one is asked. */
     OUTDATED;
 
@@ -56,7 +59,7 @@ final class Attempts {
       case WORKING -> retry.judge(probeNanos, lateNanos, 0);
       case BEHIND -> retry.judge(probeNanos, 0, 0);
       case FULL -> Verdict.LATE;
-      case FAR_BEHIND, LACKING, OUTDATED -> Verdict.LOST;
+      case FAR_BEHIND, LACKING, FAILED, OUTDATED -> Verdict.LOST;
     };
   }
 
@@ -84,9 +87,17 @@ final class Attempts {
     return asked.containsValue(State.OUTDATED);
   }
 
+  /** Whether the search has failed on every replica that is in reach. */
+  boolean failsEverywhere() {
+    return context.map().tile(share.tile()) instanceof Tile tile
+        && tile.replicas().stream()
+            .allMatch(
+                node -> asked.get(node) == State.FAILED || context.peers().isOutOfReach(node));
+  }
+
   /** Whether it only waits for replicas that are behind or full. */
   boolean isOnlyBusy() {
-    int well = inReach(state -> state != State.LACKING).size();
+    int well = inReach(state -> state != State.LACKING && state != State.FAILED).size();
     return mayStillWin() || (well > 0 && 2 * well >= asked.size());
   }
 

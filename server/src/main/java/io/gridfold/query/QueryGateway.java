@@ -195,11 +195,14 @@ public final class QueryGateway {
       begin(read);
       return;
     }
+    List<Share> shares;
     try {
-      scatter(read, new Plan(cut, read.question.plan(cut, tiles)));
-    } catch (Refusal refusal) {
-      refuse(read, refusal);
+      shares = read.question.plan(cut, tiles);
+    } catch (RuntimeException thrown) {
+      refuse(read, ReadFailures.refusal(context.loop(), thrown));
+      return;
     }
+    scatter(read, new Plan(cut, shares));
   }
 
   private void scatter(Admitted read, Plan plan) {

@@ -7,6 +7,7 @@ import static io.gridfold.query.Attempts.State.LACKING;
 import static io.gridfold.query.Attempts.State.OUTDATED;
 import static io.gridfold.query.Attempts.State.WORKING;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterMap;
@@ -133,6 +134,12 @@ final class Scatter {
         }
         case OUTDATED -> onRefused(pending, from, OUTDATED);
         case ABSENT -> onRefused(pending, from, LACKING);
+        case FAILED -> {
+          onRefused(pending, from, Attempts.State.FAILED);
+          if (pending.failsEverywhere()) {
+            request.question.future().completeExceptionally(Refusal.failedRead());
+          }
+        }
         case OVERLOADED -> onRefused(pending, from, FULL);
         case BEHIND ->
             onRefused(

@@ -1,5 +1,6 @@
 package io.gridfold.query;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.env.Backoff;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
@@ -16,8 +17,10 @@ import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +35,7 @@ final class ShareReader {
   interface Listener {
     void onRows(ShareReader reader, StoredRows rows);
 
-    void onFailure(String why);
+    void onFailure(Refusal why);
   }
 
   final Share share;
@@ -45,6 +48,9 @@ final class ShareReader {
 
   /** Those that have failed since the last page, as often as they have. */
   private final List<NodeId> failed = new ArrayList<>();
+
+  /** Those of them that have met a fault in this program. */
+  private final Set<NodeId> faulty = new HashSet<>();
 
   private List<Box> rest;
   private NodeId node;
@@ -134,6 +140,14 @@ final class ShareReader {
     if (closed) {
       return;
     }
+    if (reply != null && reply.outcome() == Outcome.FAILED) {
+      faulty.add(node);
+      if (holders.candidates(share).stream()
+          .allMatch(one -> faulty.contains(one) || context.peers().isOutOfReach(one))) {
+        listener.onFailure(Refusal.failedRead());
+        return;
+      }
+    }
     if (reply != null) {
       holders.note(node, share.number(), reply.outcome());
     }
@@ -168,25 +182,33 @@ final class ShareReader {
     boolean sameSection =
         !reply.rest().isEmpty() && reply.rest().getFirst().equals(rest.getFirst());
     if (!sameSection && !sent.endSection()) {
-      listener.onFailure("node " + node + " could not take over the export; start it again");
+      listener.onFailure(
+          new Refusal(
+              Refusal.Reason.UNAVAILABLE,
+              "node " + node + " could not take over the export; start it again"));
       return;
     }
     rest = reply.rest();
     page++;
     failed.clear();
+    faulty.clear();
     if (reply.rows().length == 0) {
       deliver(StoredRows.NONE);
       return;
     }
-    context
-        .loop()
-        .offload(
-            context.env().heavy(),
-            () -> {
-              StoredRows rows = StoredRows.decode(reply.rows());
-              return scan.mayRepeat() ? rows : sent.unsent(rows);
-            },
-            this::deliver);
+    context.loop().offload(context.env().heavy(), () -> decode(reply.rows()), Runnable::run);
+  }
+
+  /** Runs off the main loop, and gives what that is to do next. */
+  private Runnable decode(byte[] bytes) {
+    try {
+      StoredRows all = StoredRows.decode(bytes);
+      StoredRows rows = scan.mayRepeat() ? all : sent.unsent(all);
+      return () -> deliver(rows);
+    } catch (RuntimeException thrown) {
+      Refusal refusal = ReadFailures.refusal(context.loop(), thrown);
+      return () -> listener.onFailure(refusal);
+    }
   }
 
   private void deliver(StoredRows rows) {
@@ -196,6 +218,10 @@ final class ShareReader {
 
   private void fail(NodeId lost) {
     listener.onFailure(
-        "node " + lost + " was lost during the export, and no other has its cut; start it again");
+        new Refusal(
+            Refusal.Reason.UNAVAILABLE,
+            "node "
+                + lost
+                + " was lost during the export, and no other has its cut; start it again"));
   }
 }

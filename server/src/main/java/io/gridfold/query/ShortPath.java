@@ -1,6 +1,5 @@
 package io.gridfold.query;
 
-import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.QueryLoops;
@@ -74,7 +73,8 @@ public final class ShortPath {
     var done = new CompletableFuture<Service.Answer>();
     var query =
         new Query(
-            new AggregateQuestion(dataset, parts, gateway.mostShares(), tallyRoom, done),
+            new AggregateQuestion(
+                context.loop(), dataset, parts, gateway.mostShares(), tallyRoom, done),
             deadlineNanos);
     if (!large && !load.isWorthPassingOn() && load.admit()) {
       loops.enter(loop -> await(loop, cuts.next(), query));
@@ -124,9 +124,9 @@ public final class ShortPath {
     Plan plan;
     try {
       plan = new Plan(ready.cut(), query.question.plan(ready.cut(), ready.map()));
-    } catch (Refusal refusal) {
+    } catch (RuntimeException thrown) {
       load.release(false);
-      query.question.future().completeExceptionally(refusal);
+      query.question.future().completeExceptionally(ReadFailures.refusal(context.loop(), thrown));
       return true;
     }
     var pins = new ArrayList<Pinned>(plan.shares().size());

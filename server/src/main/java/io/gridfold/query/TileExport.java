@@ -45,7 +45,7 @@ final class TileExport implements Export, ShareReader.Listener {
   private final ArrayDeque<Page> ready = new ArrayDeque<>();
   private CompletableFuture<Optional<Page>> awaited =
       CompletableFuture.completedFuture(Optional.empty());
-  private @Nullable String failure;
+  private @Nullable Refusal failure;
   private int nextShare;
   private long askedAtNanos;
 
@@ -137,8 +137,12 @@ final class TileExport implements Export, ShareReader.Listener {
     goOn();
   }
 
+  private void onFailure(String why) {
+    onFailure(new Refusal(Refusal.Reason.UNAVAILABLE, why));
+  }
+
   @Override
-  public void onFailure(String why) {
+  public void onFailure(Refusal why) {
     if (!closed) {
       failure = why;
       end();
@@ -152,7 +156,7 @@ final class TileExport implements Export, ShareReader.Listener {
 
   private void goOn() {
     if (failure != null) {
-      awaited.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, failure));
+      awaited.completeExceptionally(failure);
       return;
     }
     if (!awaited.isDone() && !ready.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.gridfold.runtime;
 
+import io.gridfold.env.FaultLog;
 import io.gridfold.env.Loop;
 import io.gridfold.runtime.transport.PeerThreads;
 import io.netty.channel.EventLoop;
@@ -37,6 +38,11 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
   @Override
   public EventLoop events() {
     return events;
+  }
+
+  @Override
+  public void onReadFailed(RuntimeException failure) {
+    FaultLog.log(failure);
   }
 
   @Override

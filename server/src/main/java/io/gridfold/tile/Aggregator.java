@@ -52,6 +52,9 @@ public final class Aggregator {
   /** The unfinished jobs, by read. Ids are random enough that nodes do not share them. */
   private final Map<Long, List<Job>> jobs = new ConcurrentHashMap<>();
 
+  /** Set with each read, since only the main loop may look at the map. */
+  private volatile Outcome failed = Outcome.ABSENT;
+
   Aggregator(Context context, IntSupplier coldRanks) {
     this.coldRanks = coldRanks;
     this.context = context;
@@ -95,6 +98,7 @@ public final class Aggregator {
   }
 
   void start(NodeId from, Read read, List<Pinned> shares, long deadlineNanos) {
+    failed = Outcome.failed(context.map());
     new Job(from, read, shares, read.large(), deadlineNanos).start();
   }
 
@@ -131,6 +135,11 @@ public final class Aggregator {
       return Result.of(pinned.share(), Outcome.ABSENT);
     } catch (OutdatedException _) {
       return Result.of(pinned.share(), Outcome.OUTDATED);
+    } catch (Turn.Abandoned abandoned) {
+      throw abandoned;
+    } catch (RuntimeException failure) {
+      context.loop().onReadFailed(failure);
+      return Result.of(pinned.share(), failed);
     }
     long nanos = context.nowNanos() - startedAtNanos;
     pinned.queryNanos().addAndGet(context.loop().cpuNanos() - cpuNanos);

@@ -84,9 +84,14 @@ public final class Practice {
   private boolean run(List<Exercise> exercises, long nowMillis) {
     long endNanos = context.nowNanos() + MOST_NANOS;
     var random = new SplittableRandom(endNanos);
-    return Turn.runUntil(
-        () -> context.nowNanos() - endNanos > 0,
-        () -> exercises.forEach(exercise -> search(exercise, nowMillis, random)));
+    try {
+      return Turn.runUntil(
+          () -> context.nowNanos() - endNanos > 0,
+          () -> exercises.forEach(exercise -> search(exercise, nowMillis, random)));
+    } catch (RuntimeException failure) {
+      context.loop().onReadFailed(failure);
+      return false;
+    }
   }
 
   private void search(Exercise exercise, long nowMillis, SplittableRandom random) {

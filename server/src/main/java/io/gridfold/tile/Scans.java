@@ -138,11 +138,12 @@ public final class Scans {
       paging.number++;
       paging.lastCall = ask.call();
       paging.reading = true;
+      Outcome failed = Outcome.failed(context.map());
       context
           .loop()
           .offload(
               context.env().heavy(),
-              () -> read(held.pin, paging),
+              () -> read(held.pin, paging, failed),
               page -> {
                 paging.reading = false;
                 paging.page = page;
@@ -217,7 +218,7 @@ public final class Scans {
     }
   }
 
-  private ScanPage read(ScanPins.Pin pin, Paging paging) {
+  private ScanPage read(ScanPins.Pin pin, Paging paging, Outcome failed) {
     var page = new AtomicReference<>(ScanPage.lost(0, Outcome.ABSENT));
     try {
       Turn.runUntil(
@@ -236,6 +237,9 @@ public final class Scans {
               pin.onDamage.accept(damage);
             }
           });
+    } catch (RuntimeException failure) {
+      context.loop().onReadFailed(failure);
+      return ScanPage.lost(0, failed);
     }
     return Objects.requireNonNull(page.get());
   }

@@ -2,6 +2,8 @@ package io.gridfold.tile;
 
 import io.gridfold.env.Message;
 import io.gridfold.env.Tuning;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.Feature;
 import io.gridfold.peer.Reply;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -64,7 +66,14 @@ public sealed interface TileMessage extends Message {
     /** It is still catching up with the cut, and will answer when it has. */
     BEHIND,
     /** Too many reads wait for a core there. */
-    OVERLOADED
+    OVERLOADED,
+    /** Reading threw an unexpected exception. Another replica may fare better. */
+    FAILED;
+
+    /** How a replica says so, to any release that may be among its peers. */
+    static Outcome failed(ClusterMap map) {
+      return map.has(Feature.FAILED_READS) ? FAILED : ABSENT;
+    }
   }
 
   /** A share's outcome, and when it is done, its packed {@link Totals}. */

@@ -35,6 +35,11 @@ final class SimLoop implements Loop {
   }
 
   @Override
+  public void onReadFailed(RuntimeException failure) {
+    process.world.onReadFailed.accept(failure);
+  }
+
+  @Override
   public void schedule(long delayNanos, Runnable task) {
     deliver(process.trueNanos(delayNanos), task);
   }

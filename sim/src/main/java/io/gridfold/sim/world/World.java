@@ -1,6 +1,7 @@
 package io.gridfold.sim.world;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.env.SecretHash;
 import io.gridfold.reading.Buckets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,6 +36,10 @@ public final class World {
 
   private static final ThreadLocal<@Nullable World> RUNNING = new InheritableThreadLocal<>();
 
+  static {
+    System.setProperty(SecretHash.SEED, "1");
+  }
+
   private record Event(long atNanos, long order, Runnable action) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -63,6 +68,12 @@ public final class World {
 
   private ToLongBiFunction<Host, Buckets> searchCost = (_, _) -> 0;
 
+  /** A read that throws fails the run, as any task does, unless a test expects it. */
+  Consumer<RuntimeException> onReadFailed =
+      thrown -> {
+        throw thrown;
+      };
+
   long largestSkewMillis;
   boolean hadWrongClocks;
   final Set<Host> everSkewed = new HashSet<>();
@@ -71,6 +82,11 @@ public final class World {
     this.seed = seed;
     random = new SplittableRandom(seed);
     network = new SimNetwork(this);
+  }
+
+  /** From now on nodes outlive such failures, as real ones do. */
+  public void expectFailedReads(Consumer<RuntimeException> listener) {
+    onReadFailed = listener;
   }
 
   /** The world that this thread is running, if any. */
