@@ -22,9 +22,11 @@ import io.gridfold.cli.node.PrepareCommand;
 import io.gridfold.cli.recover.RecoverCommand;
 import io.gridfold.cli.security.InitCommand;
 import io.gridfold.cli.security.TokenCommand;
+import io.gridfold.env.SecretHash;
 import io.gridfold.sim.SimCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.security.SecureRandom;
 import java.security.Security;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -81,6 +83,7 @@ public final class Main {
   }
 
   public static void main(String[] args) {
+    SecretHash.draw(new SecureRandom());
     keepLookUpsForASecond();
     var line = new CommandLine(new Main());
     line.getCommandSpec().version("gridfold " + Main.class.getPackage().getImplementationVersion());

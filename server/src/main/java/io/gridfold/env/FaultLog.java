@@ -1,7 +1,7 @@
 package io.gridfold.env;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,15 +12,13 @@ import org.slf4j.LoggerFactory;
 public final class FaultLog {
   private static final Logger LOG = LoggerFactory.getLogger(FaultLog.class);
   private static final Duration QUIET = Duration.ofSeconds(10);
-  private static final AtomicLong QUIET_UNTIL_NANOS = new AtomicLong(System.nanoTime());
+  private static OptionalLong loggedAtNanos = OptionalLong.empty();
 
   private FaultLog() {}
 
-  public static void log(Throwable failure) {
-    long now = System.nanoTime();
-    long quietUntil = QUIET_UNTIL_NANOS.get();
-    if (now - quietUntil >= 0
-        && QUIET_UNTIL_NANOS.compareAndSet(quietUntil, now + QUIET.toNanos())) {
+  public static synchronized void log(Throwable failure, long nowNanos) {
+    if (loggedAtNanos.isEmpty() || nowNanos - loggedAtNanos.getAsLong() >= QUIET.toNanos()) {
+      loggedAtNanos = OptionalLong.of(nowNanos);
       LOG.error(
           "A request failed on a fault in this program; please report it. Others are not logged for {} s",
           QUIET.toSeconds(),

@@ -1,7 +1,8 @@
 package io.gridfold.env;
 
-import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * Hashes for the tables in memory whose keys clients choose. Each process draws its own factors, so
@@ -11,16 +12,17 @@ import java.util.SplittableRandom;
  * and two different rows have the same sum for at most one in 2^33 choices of factors.
  */
 public final class SecretHash {
-  /** The system property by which the simulation makes its runs repeat. */
-  public static final String SEED = "gridfold.hashSeed";
-
   private static final int MOST_WORDS = 16;
-  private static final long[] FACTORS =
-      new SplittableRandom(Long.getLong(SEED, new SecureRandom().nextLong()))
-          .longs(2 * MOST_WORDS)
-          .toArray();
+
+  /** Tests and the simulation keep these first ones, so that their runs repeat. */
+  private static final long[] FACTORS = new SplittableRandom(1).longs(2 * MOST_WORDS).toArray();
 
   private SecretHash() {}
+
+  /** A real process calls this first, before it has a table or another thread. */
+  public static void draw(RandomGenerator secret) {
+    Arrays.setAll(FACTORS, _ -> secret.nextLong());
+  }
 
   /** What a word adds to its key's sum, given its place there. */
   public static long term(int place, long word) {

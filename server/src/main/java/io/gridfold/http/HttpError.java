@@ -96,7 +96,7 @@ final class HttpError extends RuntimeException {
               bad.line());
 
       default -> {
-        FaultLog.log(failure);
+        FaultLog.log(failure, System.nanoTime());
         yield new HttpError(Code.INTERNAL, "the node failed on this request; its log says why");
       }
     };

@@ -42,7 +42,7 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
 
   @Override
   public void onReadFailed(RuntimeException failure) {
-    FaultLog.log(failure);
+    FaultLog.log(failure, nanoTime());
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.gridfold.sim.world;
 
 import io.gridfold.env.NodeId;
-import io.gridfold.env.SecretHash;
 import io.gridfold.reading.Buckets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,10 +34,6 @@ public final class World {
   public static final long EPOCH_MILLIS = 1_798_761_600_000L;
 
   private static final ThreadLocal<@Nullable World> RUNNING = new InheritableThreadLocal<>();
-
-  static {
-    System.setProperty(SecretHash.SEED, "1");
-  }
 
   private record Event(long atNanos, long order, Runnable action) implements Comparable<Event> {
     @Override
