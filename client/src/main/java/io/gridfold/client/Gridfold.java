@@ -1,6 +1,7 @@
 package io.gridfold.client;
 
 import io.gridfold.client.Transport.Request;
+import java.net.http.HttpHeaders;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -122,6 +123,15 @@ public final class Gridfold {
     byte[] body = Objects.requireNonNullElse(jsonBody, "").getBytes(StandardCharsets.UTF_8);
     var request = new Request(method, path, jsonBody == null ? "" : JSON, body, false);
     return Json.read(caller.change(request).bytes(), JsonNode.class);
+  }
+
+  /** A reply's JSON and its headers. */
+  public record Reply(JsonNode body, HttpHeaders headers) {}
+
+  /** As a {@link #request} with GET, for a caller that needs the reply's headers too. */
+  public Reply get(String path) {
+    Transport.Body reply = caller.read(Request.get(path, false));
+    return new Reply(Json.read(reply.bytes(), JsonNode.class), reply.headers());
   }
 
   private <T> T get(String path, Class<T> type) {

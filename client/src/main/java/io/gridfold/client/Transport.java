@@ -3,6 +3,7 @@ package io.gridfold.client;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscriber;
@@ -53,7 +54,7 @@ record Transport(
   }
 
   /** A reply's body: whole, or still arriving. */
-  record Body(byte[] bytes, @Nullable Download download) {
+  record Body(byte[] bytes, @Nullable Download download, HttpHeaders headers) {
     /** Frees the connection of a body that nobody will read. */
     void discard() {
       if (download != null) {
@@ -111,6 +112,8 @@ record Transport(
       built.method(request.method(), traffic.watch(request.body()));
       built.header("Content-Type", request.contentType());
     }
+    // A node tells older commands, which may have dropped tags, by the JDK's own name here.
+    built.header("User-Agent", "gridfold-client");
     if (token != null) {
       built.header("Authorization", "Bearer " + token);
     }
@@ -125,8 +128,10 @@ record Transport(
   private static BodySubscriber<Body> subscriber(Request request, HttpResponse.ResponseInfo head) {
     return request.streamed() && head.statusCode() == 200
         ? BodySubscribers.mapping(
-            new Download(head.headers()).new Feeder(), rest -> new Body(new byte[0], rest))
-        : BodySubscribers.mapping(BodySubscribers.ofByteArray(), bytes -> new Body(bytes, null));
+            new Download(head.headers()).new Feeder(),
+            rest -> new Body(new byte[0], rest, head.headers()))
+        : BodySubscribers.mapping(
+            BodySubscribers.ofByteArray(), bytes -> new Body(bytes, null, head.headers()));
   }
 
   static Thread daemon(Runnable task) {

@@ -82,6 +82,9 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
           if (tags == null) {
             throw new HttpError(HttpError.Code.NOT_FOUND, "there is no dataset named " + dataset);
           }
+          if (catalog.ids().get(dataset) instanceof Integer id) {
+            exchange.replyHeaders.set("Gridfold-Dataset", id);
+          }
           exchange.replyJson(Json.MAPPER.writeValueAsBytes(TagsJson.write(tags)));
         });
   }

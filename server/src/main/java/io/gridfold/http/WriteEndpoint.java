@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves writes: it collects the body, has it parsed, and hands the rows to the service. */
-record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
+record WriteEndpoint(
+    Service service, HttpMeters meters, InstantSource clock, WriteTargets targets) {
   /** Rows that do not compress grow a little. */
   private static final int GZIP_OVERHEAD_BYTES = 64 << 10;
 
@@ -20,6 +21,10 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
    * otherwise come ever more often, until refusing them took all the CPU.
    */
   private static final long REFUSAL_MILLIS = 500;
+
+  WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
+    this(service, meters, clock, new WriteTargets(service));
+  }
 
   void serve(Exchange exchange, WriteRequest write) {
     if (service.isStarting()) {
@@ -56,7 +61,9 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
         parser.expectedTextBytes(bytes, length),
         () -> {
           requireRoom(write.dataset());
-          return parser.parse(bytes, length);
+          List<Parsed> batches = parser.parse(bytes, length);
+          DroppedTags.refuse(exchange.request.headers(), write, bytes, length, batches);
+          return batches;
         },
         batches ->
             exchange.reserve(
@@ -76,27 +83,7 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
         () -> BodyParser.join(batches),
         parsed -> {
           exchange.permit.claim(parsed.rows());
-          String type = exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
-          if (StoredReadings.datasetId(type) instanceof String id) {
-            storeIfDatasetIs(id, exchange, write, parsed);
-          } else {
-            store(exchange, write, parsed);
-          }
-        });
-  }
-
-  /** A deletion after this look outdates the write's admin cut, so it is sent again. */
-  private void storeIfDatasetIs(String id, Exchange exchange, WriteRequest write, Parsed parsed) {
-    exchange.await(
-        service.datasets(),
-        all -> {
-          Integer found = all.ids().get(write.dataset());
-          if (found == null || !id.equals(found.toString())) {
-            throw new HttpError(
-                HttpError.Code.NOT_FOUND,
-                "the dataset " + write.dataset() + " was deleted during the restore");
-          }
-          store(exchange, write, parsed);
+          targets.ifSuited(exchange, write, () -> store(exchange, write, parsed));
         });
   }
 

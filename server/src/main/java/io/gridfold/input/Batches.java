@@ -26,6 +26,12 @@ final class Batches {
   private long passedOver;
   private long rejectedInAll;
   private long brokenLines;
+  private int foundTags;
+
+  /**
+   * Whether a row that is rejected only for its tags is handed on, with {@link Parsed#BAD_TAGS}.
+   */
+  boolean keepsBadTags;
 
   Batches(
       InputFormat format,
@@ -38,6 +44,8 @@ final class Batches {
     this.expectedRows = expectedRows;
     this.batchRows = batchRows;
     this.sink = sink;
+    // A header that lacks a named tag is refused.
+    foundTags = format == InputFormat.CSV || format == InputFormat.PARQUET ? Field.TAGS : 0;
     rows = new RowsBuilder(expectedRows);
   }
 
@@ -81,6 +89,11 @@ final class Batches {
     passedOver += lines;
   }
 
+  /** Takes the mask of some fields whose keys a row has. */
+  void find(int fields) {
+    foundTags |= fields & Field.TAGS;
+  }
+
   void onHeader(LongConsumer listener) {
     headerListener = listener;
   }
@@ -103,6 +116,6 @@ final class Batches {
 
   /** What has not been handed on. */
   Parsed current() {
-    return new Parsed(rows.build(), rejected, List.copyOf(errors), passedOver);
+    return new Parsed(rows.build(), rejected, List.copyOf(errors), passedOver, foundTags);
   }
 }

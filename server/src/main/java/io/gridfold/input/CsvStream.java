@@ -20,7 +20,7 @@ public final class CsvStream {
   private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final ByteArrayOutputStream held = new ByteArrayOutputStream();
-  private final ExportSeal.Writer seal = new ExportSeal.Writer();
+  private final ExportSeal.Writer seal;
   private final Tags tags;
   private boolean started;
 
@@ -32,6 +32,7 @@ public final class CsvStream {
 
   public CsvStream(Tags tags) {
     this.tags = tags;
+    seal = new ExportSeal.Writer(tags);
     held.writeBytes(CsvExport.header(tags));
     headerBytes = held.size();
   }

@@ -2,6 +2,8 @@ package io.gridfold.input;
 
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tag;
+import io.gridfold.reading.Tags;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,7 +13,7 @@ import java.util.stream.LongStream;
 
 /**
  * Lets an import tell a whole export from a part, in any format and with no mark in the text. An
- * export promises no order, so the order of some rows can say three things:
+ * export promises no order, so the order of some rows can say four things:
  *
  * <ul>
  *   <li>The opening rows rise by their hashes, as those of one other file in 479 million do. That
@@ -20,6 +22,8 @@ import java.util.stream.LongStream;
  *       says where it ends.
  *   <li>The closing rows, before that last one, rise by hashes that are seeded with the sum of all
  *       rows' hashes. That says that none was changed. A short export has fewer of them.
+ *   <li>If it has tags, as many rows before those rise by hashes that are seeded with a sum over
+ *       the tags' texts. That says that no tag was changed. An export of 0.5.0 lacks these.
  * </ul>
  *
  * An export with too few rows to name its last seeds the opening rows' hashes with its number of
@@ -45,6 +49,13 @@ public final class ExportSeal {
     private Rows last = Rows.NONE;
     private Rows closing = Rows.NONE;
     private long sum;
+    private final TagSum tagSum;
+    private final int heldRows;
+
+    Writer(Tags tags) {
+      tagSum = new TagSum(tags);
+      heldRows = tags.isEmpty() ? CLOSING_ROWS : 2 * CLOSING_ROWS;
+    }
 
     /** The rows to send now, which may be none. */
     Rows next(Rows page) {
@@ -52,7 +63,9 @@ public final class ExportSeal {
         return page;
       }
       for (int row = 0; row < page.size(); row++) {
-        sum += hash(page, row);
+        long hash = hash(page, row);
+        sum += hash;
+        tagSum.add(hash, page.tag(row));
       }
       var ordered = new RowsBuilder(page.size() + SEALING_ROWS);
       if (last.size() > 0) {
@@ -73,7 +86,7 @@ public final class ExportSeal {
     }
 
     private void addAllButClosing(RowsBuilder ordered, Rows rows, int from) {
-      int until = Math.max(from, rows.size() - CLOSING_ROWS);
+      int until = Math.max(from, rows.size() - heldRows);
       ordered.add(rows, from, until);
       closing = slice(rows, until, rows.size());
     }
@@ -87,7 +100,9 @@ public final class ExportSeal {
         addRising(ordered, rows, 0, opening, rows.size());
         addAllButClosing(ordered, rows, opening);
       }
-      addRising(ordered, closing, 0, closing.size(), sum);
+      int forTags = Math.max(0, closing.size() - CLOSING_ROWS);
+      addRising(ordered, closing, 0, forTags, tagSum.sum);
+      addRising(ordered, closing, forTags, closing.size(), sum);
       ordered.add(last, 0, last.size());
       return ordered.build();
     }
@@ -106,6 +121,38 @@ public final class ExportSeal {
     }
   }
 
+  /**
+   * Sums up which row has which tags. It goes by their texts, since codes differ between datasets.
+   */
+  private static final class TagSum {
+    long sum;
+    private final Tags tags;
+
+    /** For each tag, a hash of each choice, which for null is 0. */
+    private final long[][] hashes;
+
+    TagSum(Tags tags) {
+      this.tags = tags;
+      hashes = tags.list().stream().map(TagSum::hashesOf).toArray(long[][]::new);
+    }
+
+    private static long[] hashesOf(Tag tag) {
+      long[] hashes = new long[tag.choices()];
+      for (int choice = 1; choice < hashes.length; choice++) {
+        hashes[choice] =
+            (tag.key() + ":" + tag.text(choice)).chars().asLongStream().reduce(0, ExportSeal::mix);
+      }
+      return hashes;
+    }
+
+    void add(long rowHash, int code) {
+      for (int tag = 0; tag < hashes.length && code != Parsed.BAD_TAGS; tag++) {
+        long hash = hashes[tag][tags.choice(code, tag)];
+        sum += hash == 0 ? 0 : mix(rowHash, hash);
+      }
+    }
+  }
+
   /** Follows the rows of an export, or of several that are joined. One thread uses it. */
   public static final class Reader {
     private final int leadRows;
@@ -120,6 +167,7 @@ public final class ExportSeal {
     private long searchUntil;
     private boolean broken;
     private boolean endsByCount;
+    private boolean endsByName;
     private boolean hasOpened;
     private long rowsSeen;
     private long rowsOfFirst = -1;
@@ -152,6 +200,7 @@ public final class ExportSeal {
     /** Takes a further header, which ends what is above it. */
     public void addHeader() {
       broken |= !open.isEmpty();
+      endsByName = false;
       endsByCount = false;
       restart();
     }
@@ -168,6 +217,11 @@ public final class ExportSeal {
       return endsByCount;
     }
 
+    /** Whether the latest row ended an export that names its five fields, though not its tags. */
+    public boolean endsByName() {
+      return endsByName;
+    }
+
     private void add(long hash) {
       rowsSeen++;
       size++;
@@ -179,10 +233,12 @@ public final class ExportSeal {
         latest[OPENING_ROWS - 1] = hash;
         tryToOpen();
       }
+      endsByName = false;
       endsByCount = false;
       for (Opened export : open) {
         if (export.ended) {
           endsByCount = export.count > 0;
+          endsByName = !endsByCount;
           rowsOfFirst = rowsOfFirst < 0 ? rowsSeen : rowsOfFirst;
           restart();
           return;
@@ -239,9 +295,14 @@ public final class ExportSeal {
   /** Tells whether one file's rows are as an export left them. One thread uses it. */
   public static final class Check {
     private final Reader reader = new Reader();
-    private final long[] latest = new long[CLOSING_ROWS + 1];
+    private final long[] latest = new long[2 * CLOSING_ROWS + 1];
+    private final TagSum tagSum;
     private long size;
     private long sum;
+
+    public Check(Tags tags) {
+      tagSum = new TagSum(tags);
+    }
 
     public void add(Rows rows) {
       reader.add(rows);
@@ -249,6 +310,7 @@ public final class ExportSeal {
         long hash = hash(rows, row);
         latest[(int) (size++ % latest.length)] = hash;
         sum += hash;
+        tagSum.add(hash, rows.tag(row));
       }
     }
 
@@ -257,6 +319,7 @@ public final class ExportSeal {
       return reader.hasOpened;
     }
 
+    /** Of the five fields. */
     public boolean isUnchanged() {
       if (size >= OPENING_ROWS && reader.rowsOfFirst != size) {
         return false;
@@ -264,17 +327,27 @@ public final class ExportSeal {
       boolean named = size > SEALING_ROWS;
       long until = named ? size - 1 : size;
       long first = named ? SEALING_ROWS : size < OPENING_ROWS ? 0 : OPENING_ROWS;
-      return LongStream.range(Math.max(first, until - CLOSING_ROWS) + 1, until)
-          .allMatch(row -> rank(row - 1) <= rank(row));
+      return rises(Math.max(first, until - CLOSING_ROWS), until, sum);
     }
 
-    /** Whether it has so few rows that a change may leave them in order. */
+    /**
+     * Whether a change may leave its few rows in order, or their order does not vouch for its tags.
+     */
     public boolean mayMissChange() {
-      return size > 0 && size <= SEALING_ROWS + CLOSING_ROWS;
+      if (tagSum.tags.isEmpty()) {
+        return size > 0 && size <= SEALING_ROWS + CLOSING_ROWS;
+      }
+      long from = size - latest.length;
+      return size > 0 && (from < SEALING_ROWS || !rises(from, from + CLOSING_ROWS, tagSum.sum));
     }
 
-    private long rank(long row) {
-      return mix(sum, latest[(int) (row % latest.length)]);
+    private boolean rises(long from, long until, long seed) {
+      return LongStream.range(from + 1, until)
+          .allMatch(row -> rank(row - 1, seed) <= rank(row, seed));
+    }
+
+    private long rank(long row, long seed) {
+      return mix(seed, latest[(int) (row % latest.length)]);
     }
   }
 

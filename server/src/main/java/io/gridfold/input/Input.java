@@ -84,16 +84,24 @@ public final class Input {
       int batchRows,
       Consumer<Parsed> sink)
       throws IOException {
-    stream(format, options, in, clockMillis, batchRows, sink, _ -> {});
+    stream(
+        format,
+        options,
+        in,
+        clockMillis,
+        new Batches(format, options, batchRows, batchRows, sink),
+        sink);
   }
 
   /**
-   * The same, for inputs that may have been joined.
+   * The same, with all that an {@link ExportSeal} needs. A row of an unchanged export may have a
+   * name that its new dataset does not list, so a row that is rejected only for its tags stays in
+   * its place, with {@link Parsed#BAD_TAGS}.
    *
    * @param headers told how many rows are above each repeated header, before any below it is handed
    *     on
    */
-  public static void stream(
+  public static void streamForSeal(
       InputFormat format,
       InputOptions options,
       InputStream in,
@@ -102,9 +110,21 @@ public final class Input {
       Consumer<Parsed> sink,
       LongConsumer headers)
       throws IOException {
-    options.requireSuit(format);
     var batches = new Batches(format, options, batchRows, batchRows, sink);
     batches.onHeader(headers);
+    batches.keepsBadTags = true;
+    stream(format, options, in, clockMillis, batches, sink);
+  }
+
+  private static void stream(
+      InputFormat format,
+      InputOptions options,
+      InputStream in,
+      LongSupplier clockMillis,
+      Batches batches,
+      Consumer<Parsed> sink)
+      throws IOException {
+    options.requireSuit(format);
     var whole = new PushbackInputStream(in, OtherFormats.HEAD_BYTES);
     byte[] head = whole.readNBytes(OtherFormats.HEAD_BYTES);
     OtherFormats.refuse(format, head);

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The forms in which readings arrive. */
 public enum InputFormat {
@@ -53,6 +54,13 @@ public enum InputFormat {
   public static InputFormat ofContent(byte[] start, InputOptions options) {
     var head =
         new String(start, 0, Math.min(start.length, HEAD_BYTES), StandardCharsets.ISO_8859_1);
+    if (options.skippedLines > 0) {
+      head =
+          head.replace("\0", "")
+              .lines()
+              .skip(options.skippedLines)
+              .collect(Collectors.joining("\n"));
+    }
     int first = nextVisible(head, 0);
     if (options.columns != null
         && BRACED_CELL.matcher(head).region(first, head.length()).lookingAt()) {
@@ -63,7 +71,8 @@ public enum InputFormat {
       boolean feature =
           options.suit(GEOJSON)
               && (head.contains("\"Feature") || head.contains("\"coordinates\""))
-              && FEATURES.matcher(head).find();
+              && FEATURES.matcher(head).find()
+              && !ExportStart.tags(start).contains("type");
       return feature ? GEOJSON : options.rows == null ? NDJSON : JSON;
     }
     if (head.startsWith("[", first)) {

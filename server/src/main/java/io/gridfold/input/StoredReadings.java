@@ -2,7 +2,6 @@ package io.gridfold.input;
 
 import java.time.Instant;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Readings that a cluster has acknowledged before, in a backup or an export. No clock judges them
@@ -14,8 +13,6 @@ public final class StoredReadings {
 
   /** The {@code Content-Type} of a write of them. */
   public static final String CSV_TYPE = "text/csv; readings=stored";
-
-  private static final String RESTORED_CSV_TYPE = CSV_TYPE + "; dataset=";
 
   private static final Pattern PARAMETER = Pattern.compile("(?i); *+readings=stored *+(;|$)");
 
@@ -31,13 +28,6 @@ public final class StoredReadings {
    * neither make that anew, without its retention and its other readings, nor go into a later one.
    */
   public static String restoredInto(String datasetId) {
-    return RESTORED_CSV_TYPE + datasetId;
-  }
-
-  /** The id in such a {@code Content-Type}, or null if it is no restore's. */
-  public static @Nullable String datasetId(String contentType) {
-    return contentType.startsWith(RESTORED_CSV_TYPE)
-        ? contentType.substring(RESTORED_CSV_TYPE.length())
-        : null;
+    return new WrittenFor(datasetId, null).addTo(CSV_TYPE);
   }
 }

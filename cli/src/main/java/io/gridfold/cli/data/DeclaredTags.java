@@ -1,7 +1,6 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.client.Gridfold;
-import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
 import io.gridfold.input.TagsJson;
 import io.gridfold.reading.Tags;
@@ -9,20 +8,12 @@ import tools.jackson.databind.JsonNode;
 
 /** Asks a cluster for a dataset's tags, which any token for that dataset may. */
 public final class DeclaredTags {
-  private static final int NOT_FOUND = 404;
 
   private DeclaredTags() {}
 
   /** A dataset that does not exist has none. */
   public static Tags of(Gridfold client, String dataset) {
-    try {
-      return TagsJson.read(client.request("GET", Query.of(dataset).path("tags"), null));
-    } catch (GridfoldException e) {
-      if (e.status() == NOT_FOUND) {
-        return Tags.NONE;
-      }
-      throw e;
-    }
+    return Declaration.of(client, dataset).tags();
   }
 
   /** Adds whatever the dataset lacks of these. */

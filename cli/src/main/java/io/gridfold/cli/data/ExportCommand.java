@@ -5,11 +5,13 @@ import io.gridfold.client.Download;
 import io.gridfold.client.Gridfold;
 import io.gridfold.input.ExportSeal;
 import io.gridfold.reading.Tags;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -103,8 +105,9 @@ public final class ExportCommand implements Callable<Integer> {
   /** Null if the file is no export. An earlier one has the first few of the dataset's tags. */
   private ExportSeal.@Nullable Check sealOfExport() throws IOException {
     for (int count = tags.list().size(); count >= 0; count--) {
-      var seal = new ExportSeal.Check();
-      if (ExportText.isExport(output, Tags.of(tags.list().subList(0, count)), seal::add)) {
+      Tags first = Tags.of(tags.list().subList(0, count));
+      var seal = new ExportSeal.Check(first);
+      if (ExportText.isExport(output, first, seal::add)) {
         return seal;
       }
     }
@@ -126,14 +129,27 @@ public final class ExportCommand implements Callable<Integer> {
   private void copy(Gridfold client, ExportFormat format, Download in, OutputStream out)
       throws IOException {
     cut = in.cut();
-    if (format
-        != ExportFormat.CSV) { // Asked after the export has begun, so that they have all its names.
-      tags = DeclaredTags.of(client, selection.query().dataset());
-    }
+    var csv = new BufferedInputStream(in);
+    Tags exported = format == ExportFormat.CSV ? Tags.NONE : tagsOf(csv, client);
     if (format == ExportFormat.PARQUET) {
-      ExportText.writeParquet(tags, in, cut, out);
+      ExportText.writeParquet(exported, csv, cut, out);
     } else {
-      ExportText.write(format, tags, in, out);
+      ExportText.write(format, exported, csv, out);
     }
+  }
+
+  /**
+   * The export's header says which tags its cut has. Their kinds and names are asked for after it
+   * has begun, so that none of its names is missing.
+   */
+  private Tags tagsOf(BufferedInputStream csv, Gridfold client) throws IOException {
+    List<String> keys = ExportText.tagsInHeader(csv);
+    String dataset = selection.query().dataset();
+    Tags declared = keys.isEmpty() ? Tags.NONE : DeclaredTags.of(client, dataset);
+    if (keys.stream().anyMatch(key -> declared.indexOf(key) < 0)) {
+      throw new IOException(
+          "the dataset " + dataset + " was deleted as the export began, and its tags with it");
+    }
+    return Tags.of(keys.stream().map(key -> declared.list().get(declared.indexOf(key))).toList());
   }
 }

@@ -16,12 +16,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -30,6 +32,7 @@ import tools.jackson.core.json.JsonFactory;
 /** Prints stored readings in each {@link ExportFormat}, and knows such text again. */
 final class ExportText {
   private static final int PAGE_ROWS = 4096;
+  private static final List<String> FIELDS = List.of("sensor", "time", "lat", "lon", "value");
 
   private interface PageSink {
     void take(Rows rows) throws IOException;
@@ -55,6 +58,12 @@ final class ExportText {
   }
 
   private ExportText() {}
+
+  /** The tags of a node's export, which stays to be read. */
+  static List<String> tagsInHeader(BufferedInputStream csv) throws IOException {
+    String header = new String(Sources.head(csv), StandardCharsets.UTF_8).split("\n", 2)[0];
+    return Stream.of(header.split(",", -1)).skip(FIELDS.size()).toList();
+  }
 
   /** Converts a node's export. */
   static void write(ExportFormat format, Tags tags, InputStream csv, OutputStream out)
@@ -139,7 +148,7 @@ final class ExportText {
   }
 
   private static void table(Source source, OutputStream out) throws IOException {
-    var header = new ArrayList<>(List.of("sensor", "time", "lat", "lon", "value"));
+    var header = new ArrayList<>(FIELDS);
     source.tags.list().forEach(tag -> header.add(tag.key()));
     var table = new Table(header, 2);
     source.forEachPage(rows -> {

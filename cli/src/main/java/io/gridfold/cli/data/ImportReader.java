@@ -2,6 +2,7 @@ package io.gridfold.cli.data;
 
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.ExportSeal;
+import io.gridfold.input.ExportStart;
 import io.gridfold.input.Input;
 import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
@@ -12,6 +13,7 @@ import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ImportReader {
   /** Holds an export's opening rows in any format, however their sensors are escaped. */
-  private static final int OPENING_BYTES = 8192;
+  private static final int OPENING_BYTES = 16_384;
 
   /**
    * What the user has asked for.
@@ -38,10 +40,16 @@ final class ImportReader {
   /** Whether they are {@link StoredReadings}. */
   final boolean stored;
 
+  /** Whether the order of its first rows shows that it is an export. */
+  final boolean sealed;
+
+  /** The names of its tags, if it is one. */
+  final List<String> exportedTags;
+
   private final BufferedInputStream in;
   private final boolean piped;
   private final Settings settings;
-  private final boolean sealed;
+
   private Rows held = Rows.NONE;
 
   /** The number of rows above each repeated header that the seal has yet to be shown. */
@@ -52,7 +60,8 @@ final class ImportReader {
   ImportReader(BufferedInputStream content, boolean piped, Settings settings) throws IOException {
     this.piped = piped;
     this.settings = settings;
-    byte[] head = Sources.head(content);
+    byte[] head = Sources.peek(content, ExportStart.BYTES);
+    exportedTags = ExportStart.tags(head);
     boolean table = settings.format == null && TableExport.starts(head);
     in = table ? new BufferedInputStream(new TableExport(content)) : content;
     format =
@@ -69,7 +78,7 @@ final class ImportReader {
     try {
       Input.stream(
           format,
-          settings.options.forStoredReadings(),
+          settings.options.forFieldsOnly(format),
           new ByteArrayInputStream(Sources.peek(in, OPENING_BYTES)),
           () -> StoredReadings.CLOCK_MILLIS,
           ExportSeal.OPENING_ROWS,
@@ -86,29 +95,31 @@ final class ImportReader {
   /** Hands on batches of readings, and tells of each batch as it is read, with its bad rows. */
   void read(Consumer<Parsed> listener, Consumer<Rows> sink) throws IOException {
     var seal = new ExportSeal.Reader(format == InputFormat.NDJSON);
-    var whole = new WholeInput(in, piped);
-    var check = new ExportSeal.Check();
-    Input.stream(
+    var whole =
+        new WholeInput(in, piped, sealed || settings.options.unread(exportedTags).isEmpty());
+    var check = new ExportSeal.Check(settings.options.tags());
+    Input.streamForSeal(
         format,
         sealed ? settings.options.forStoredReadings() : settings.options,
         whole,
         stored ? () -> StoredReadings.CLOCK_MILLIS : System::currentTimeMillis,
         Uploader.BATCH_ROWS,
         batch -> {
-          listener.accept(batch);
+          Parsed good = batch.withoutBadTags();
+          listener.accept(good);
           if (settings.partial && !sealed) {
-            sink.accept(batch.rows());
+            sink.accept(good.rows());
           } else if (batch.rows().size() > 0 && settings.partial) {
             check.add(batch.rows());
             sink.accept(held);
-            held = batch.rows();
+            held = good.rows();
           } else if (batch.rows().size() > 0) {
             follow(seal, batch.rows());
             sink.accept(held);
             // The last row of a part may have lost digits, so its batch waits.
-            boolean waits = seal.isOpen() || seal.endsByCount();
-            held = waits ? batch.rows() : Rows.NONE;
-            sink.accept(waits ? Rows.NONE : batch.rows());
+            boolean waits = seal.isOpen() || endsUnproven(seal);
+            held = waits ? good.rows() : Rows.NONE;
+            sink.accept(waits ? Rows.NONE : good.rows());
           }
         },
         rowsAbove -> {
@@ -116,16 +127,26 @@ final class ImportReader {
             headers.add(rowsAbove);
           }
         });
-    if (settings.partial && sealed && whole.mayBeCut() && !check.isUnchanged()) {
+    if (settings.partial
+        && sealed
+        && whole.mayBeCut()
+        && (!check.isUnchanged() || (!exportedTags.isEmpty() && check.mayMissChange()))) {
       throw WholeInput.brokenOff();
     }
     // The other formats close each row themselves.
-    if (seal.isOpen() || (seal.endsByCount() && format == InputFormat.CSV && whole.endsInLine())) {
+    if (seal.isOpen() || (endsUnproven(seal) && format == InputFormat.CSV && whole.endsInLine())) {
       throw new IOException(
           "this is an export whose last row is missing or changed, as when it broke off. Export it"
               + " again, or give --partial if it was edited on purpose");
     }
     sink.accept(held);
+  }
+
+  /**
+   * Whether the latest row ended an export, and would have done so with its last cell cut short.
+   */
+  private boolean endsUnproven(ExportSeal.Reader seal) {
+    return seal.endsByCount() || (seal.endsByName() && !exportedTags.isEmpty());
   }
 
   private void follow(ExportSeal.Reader seal, Rows rows) {

@@ -57,9 +57,11 @@ public final class Uploader implements AutoCloseable {
     return cluster;
   }
 
-  /** Asks for a dataset's tags. Like a write, it outwaits trouble and says so. */
-  public Tags awaitTags(String dataset) {
-    return Persistence.within(retryFor, onRetry, () -> DeclaredTags.of(cluster, dataset));
+  /** Asks for a dataset's tags. Like a write, each question outwaits trouble and says so. */
+  public Target target(String dataset) {
+    return new Target(
+        dataset,
+        () -> Persistence.within(retryFor, onRetry, () -> Declaration.of(cluster, dataset)));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.input.ExportStart;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -12,9 +13,7 @@ import java.util.regex.Pattern;
  * that starts exactly as an export does is held to that. One thread uses it.
  */
 final class WholeInput extends FilterInputStream {
-  private static final Pattern CSV_EXPORT =
-      Pattern.compile(
-          "sensor,time,lat,lon,value\n(\"([^\"]|\"\")*\"|[^,]*),[-0-9]{10}T[:0-9]{8}\\.[0-9]{3}Z,");
+
   private static final Pattern NDJSON_EXPORT = Pattern.compile("\\{\"sensor\":\"");
 
   /** Less than this leaves a node in one piece, and is as likely to be typed by hand. */
@@ -26,12 +25,17 @@ final class WholeInput extends FilterInputStream {
   private final boolean ndjson;
   private int last = -1;
 
-  WholeInput(BufferedInputStream in, boolean piped) throws IOException {
+  /**
+   * Watches an input.
+   *
+   * @param onlyTags whether any further columns are known to be tags, as an export's are
+   */
+  WholeInput(BufferedInputStream in, boolean piped, boolean onlyTags) throws IOException {
     super(in);
     this.piped = piped;
     String head = head(in);
     isLong = head.length() >= TELLING_CHARS;
-    csv = CSV_EXPORT.matcher(head).lookingAt();
+    csv = onlyTags && ExportStart.isCsv(Sources.head(in));
     ndjson = NDJSON_EXPORT.matcher(head).lookingAt();
   }
 
@@ -69,7 +73,7 @@ final class WholeInput extends FilterInputStream {
 
   /** Whether it starts as a CSV export does, and its last value may have lost digits. */
   boolean mayBeCut() {
-    return csv && isLong && endsInLine();
+    return csv && endsInLine();
   }
 
   static IOException brokenOff() {

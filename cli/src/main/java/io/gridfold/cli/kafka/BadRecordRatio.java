@@ -6,7 +6,8 @@ import java.io.IOException;
 /**
  * Tells a run with the wrong options from one that meets some bad records. While nine records in
  * ten are bad, or every reading has expired, as with a wrong unit of time, the run commits nothing,
- * so a corrected run reads them again. One thread uses it.
+ * so a corrected run reads them again. That goes for the whole run, and for a long stretch of its
+ * latest records. One thread uses it.
  */
 final class BadRecordRatio {
   /** Fewer do not hold up a group that has worked before. */
@@ -23,30 +24,51 @@ final class BadRecordRatio {
   private long expired;
   private String firstCause = "";
 
+  /** The latest records, as far back as nine in ten of them are bad. */
+  private long badInStretch;
+
+  private long othersInStretch;
+  private String causeOfStretch = "";
+
   BadRecordRatio(boolean keepsGoing) {
     this.keepsGoing = keepsGoing;
   }
 
   void good() {
     good++;
+    thinOutStretch();
   }
 
   /** Counts a record that would be good, were its readings not past the retention. */
   void expired() {
     expired++;
+    thinOutStretch();
   }
 
   void bad(String cause) {
     firstCause = bad++ == 0 ? cause : firstCause;
+    causeOfStretch = badInStretch++ == 0 ? cause : causeOfStretch;
+  }
+
+  private void thinOutStretch() {
+    if (badInStretch < 9 * ++othersInStretch) {
+      badInStretch = 0;
+      othersInStretch = 0;
+    }
   }
 
   boolean isNearlyAll(boolean groupHasRead) {
     int least = groupHasRead ? FEW : 1;
-    return !keepsGoing && (isMostlyBad() ? bad >= least : good == 0 && expired >= least);
+    return !keepsGoing
+        && (hasTurnedBad() || (isMostlyBad() ? bad >= least : good == 0 && expired >= least));
   }
 
   /** Whether more records are unlikely to change the picture. */
   boolean isSettled(boolean idle) {
+    if (hasTurnedBad()) {
+      // A burst of junk must not end a run that has worked.
+      return badInStretch >= ENOUGH;
+    }
     // A backlog may start with any number of expired readings.
     return isMostlyBad()
         ? bad >= (idle ? ENOUGH_WHEN_IDLE : ENOUGH)
@@ -54,6 +76,9 @@ final class BadRecordRatio {
   }
 
   IOException failure() {
+    if (hasTurnedBad()) {
+      return failure(badInStretch, othersInStretch, causeOfStretch);
+    }
     if (!isMostlyBad()) {
       return new IOException(
           ("stopped without committing, since the readings of %s are all past the dataset's retention."
@@ -61,11 +86,19 @@ final class BadRecordRatio {
                   + " they are that old")
               .formatted(Progress.count(expired, "record")));
     }
+    return failure(bad, good, firstCause);
+  }
+
+  private static IOException failure(long bad, long good, String firstCause) {
     return new IOException(
         ("stopped without committing, at %s and %s. The first cause: %s. Correct the options and"
                 + " run it again, or give --keep-going if the records are at fault")
             .formatted(
                 Progress.count(bad, "bad record"), Progress.count(good, "good one"), firstCause));
+  }
+
+  private boolean hasTurnedBad() {
+    return badInStretch >= ENOUGH_WHEN_IDLE && !isMostlyBad();
   }
 
   private boolean isMostlyBad() {

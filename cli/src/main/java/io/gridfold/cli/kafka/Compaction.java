@@ -1,12 +1,12 @@
 package io.gridfold.cli.kafka;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Explains the offsets that a consumer is given no record for. Transactions leave such holes, but
@@ -18,23 +18,20 @@ final class Compaction {
   /**
    * What one fetch showed of a log.
    *
-   * @param transactional the first offset of each whole batch of a transaction, and the one past it
+   * @param transactional the first offset of each run of whole batches of transactions, and the one
+   *     past it
    */
   private record Stretch(
-      TopicPartition partition,
-      String topicId,
-      long from,
-      long until,
-      NavigableMap<Long, Long> transactional) {
-    boolean covers(TopicPartition other, String id, long offset) {
-      return partition.equals(other) && topicId.equals(id) && from <= offset && offset < until;
+      String topicId, long from, long until, NavigableMap<Long, Long> transactional) {
+    boolean covers(String id, long offset) {
+      return topicId.equals(id) && from <= offset && offset < until;
     }
   }
 
   private final Logs logs;
   private final Gaps gaps;
   private final GroupOffsets group;
-  private @Nullable Stretch last;
+  private final Map<TopicPartition, Stretch> last = new HashMap<>();
 
   /** What was compacted before a group's first start was never its to read. */
   Compaction(Logs logs, Gaps gaps, GroupOffsets group) {
@@ -50,10 +47,10 @@ final class Compaction {
   void passedOver(TopicPartition partition, String topicId, long from, long until) {
     long at = from < until ? Math.max(from, group.owedFrom(partition, topicId)) : until;
     while (at < until) {
-      Stretch stretch = last;
-      if (stretch == null || !stretch.covers(partition, topicId, at)) {
+      Stretch stretch = last.get(partition);
+      if (stretch == null || !stretch.covers(topicId, at)) {
         stretch = fetch(partition, topicId, at, until);
-        last = stretch;
+        last.put(partition, stretch);
       }
       Map.Entry<Long, Long> batch = stretch.transactional.floorEntry(at);
       if (batch != null && at < batch.getValue()) {
@@ -79,10 +76,13 @@ final class Compaction {
       Integer records = batch.countOrNull();
       boolean whole = records != null && records == until - batch.baseOffset();
       if (batch.isControlBatch() || (batch.isTransactional() && whole)) {
-        transactional.put(batch.baseOffset(), until);
+        Map.Entry<Long, Long> run = transactional.lastEntry();
+        transactional.put(
+            run != null && run.getValue() == batch.baseOffset() ? run.getKey() : batch.baseOffset(),
+            until);
       }
     }
-    return new Stretch(partition, topicId, from, until, transactional);
+    return new Stretch(topicId, from, until, transactional);
   }
 
   /**
@@ -95,6 +95,6 @@ final class Compaction {
     if (oldest > from && !logs.brokers().mayCompact(partition.topic())) {
       transactional.put(from, oldest);
     }
-    return new Stretch(partition, topicId, from, oldest > from ? oldest : holeUntil, transactional);
+    return new Stretch(topicId, from, oldest > from ? oldest : holeUntil, transactional);
   }
 }

@@ -1,25 +1,33 @@
 package io.gridfold.cli.kafka;
 
+import io.gridfold.cli.data.Declaration;
+import io.gridfold.cli.data.Target;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a consumer group's offsets say: how much of a topic is in one dataset of one cluster. So the
- * default group is named after both, and every commit is marked with both and with the topic's id.
+ * default group is named after both, and every commit is marked with both and with the ids of the
+ * topic and the dataset.
  *
  * @param cluster empty if its nodes name none
  */
 record Group(String name, String dataset, Optional<String> cluster) {
   private static final String OWNER_START = "gridfold dataset ";
 
-  /** The topic comes first, since a member of 0.4.0 refuses a mark that only starts as its own. */
+  /**
+   * The topic comes first, since a member of 0.4.0 refuses a mark that only starts as its own. So
+   * does the dataset's id, for a member of 0.5.0.
+   */
   private static final Pattern MARK =
       Pattern.compile(
-          "(?:(start of )?topic (\\S+)(?: owed from (\\d{1,18}))? for )?(.*)", Pattern.DOTALL);
+          "(?:(start of )?topic (\\S+)(?: owed from (\\d{1,18}))? for )?(?:id (\\d+) of )?(.*)",
+          Pattern.DOTALL);
 
   static Group byDefault(String dataset, Optional<String> cluster) {
     return new Group(
@@ -37,16 +45,22 @@ record Group(String name, String dataset, Optional<String> cluster) {
   }
 
   /** See {@link GroupOffsets#owedFrom}, which is kept until the position has passed it. */
-  OffsetAndMetadata mark(Position position, long owedFrom) {
+  OffsetAndMetadata mark(Position position, long owedFrom, @Nullable String datasetId) {
     String topic = (position.isStart() ? "start of topic " : "topic ") + position.topicId();
     String owed = owedFrom > position.offset() ? " owed from " + owedFrom : "";
+    String id = datasetId == null ? "" : "id " + datasetId + " of ";
     return new OffsetAndMetadata(
-        position.offset(), position.epoch(), topic + owed + " for " + owner());
+        position.offset(), position.epoch(), topic + owed + " for " + id + owner());
   }
 
   static long owedFrom(OffsetAndMetadata committed) {
     String offset = parse(committed).group(3);
     return offset == null ? 0 : Long.parseLong(offset);
+  }
+
+  /** Null if it was set by hand, or committed before 0.5.1 or before the dataset existed. */
+  static @Nullable String datasetId(OffsetAndMetadata committed) {
+    return parse(committed).group(4);
   }
 
   static Position position(OffsetAndMetadata committed) {
@@ -56,16 +70,30 @@ record Group(String name, String dataset, Optional<String> cluster) {
         committed.offset(), committed.leaderEpoch(), topicId, mark.group(1) != null);
   }
 
-  void requireOwn(Collection<OffsetAndMetadata> committed) throws IOException {
+  void requireOwn(Collection<OffsetAndMetadata> committed, Target target) throws IOException {
     for (OffsetAndMetadata offset : committed) {
-      String found = parse(offset).group(4);
+      String found = parse(offset).group(5);
       if (cluster.isPresent() && found.startsWith(OWNER_START) && !found.equals(owner())) {
         throw new IOException(
             ("the offsets of group %s belong to the %s, not to the %s, which would miss records."
                     + " Give another --group, or leave it out")
                 .formatted(name, found, owner()));
       }
+      if (datasetId(offset) instanceof String id && !mayHave(target.declaration(), id)) {
+        // Another member may have made the dataset just now.
+        target.refresh();
+        if (!mayHave(target.declaration(), id)) {
+          throw new IOException(
+              ("the offsets of group %s belong to a dataset %s that has been deleted, so a new one would"
+                      + " miss records. Declare any tags of the new one, and give another --group")
+                  .formatted(name, dataset));
+        }
+      }
     }
+  }
+
+  private static boolean mayHave(Declaration dataset, String id) {
+    return dataset.exists() && (dataset.id() == null || id.equals(dataset.id()));
   }
 
   private static Matcher parse(OffsetAndMetadata committed) {

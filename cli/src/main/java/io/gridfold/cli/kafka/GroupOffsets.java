@@ -1,6 +1,7 @@
 package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.Progress;
+import io.gridfold.cli.data.Target;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -43,6 +44,8 @@ final class GroupOffsets {
   private final Brokers brokers;
   private final Group group;
   private final OffsetNotes notes;
+  private final Target target;
+  private final Set<TopicPartition> unmarked = new HashSet<>();
   private final Map<TopicPartition, Position> firstStarts = new HashMap<>();
   private final Map<TopicPartition, String> lastIds = new HashMap<>();
   private final Map<Log, Long> owedFrom = new HashMap<>();
@@ -54,7 +57,8 @@ final class GroupOffsets {
   /** An answer that is on its way may be older than these commits. */
   private final Set<TopicPartition> committedSinceAsked = new HashSet<>();
 
-  GroupOffsets(Brokers brokers, Group group, OffsetNotes notes) {
+  GroupOffsets(Brokers brokers, Group group, OffsetNotes notes, Target target) {
+    this.target = target;
     this.brokers = brokers;
     this.group = group;
     this.notes = notes;
@@ -121,6 +125,11 @@ final class GroupOffsets {
     return committed;
   }
 
+  /** Whether committing its offset again would add the dataset's id. */
+  boolean lacksDatasetId(TopicPartition partition) {
+    return unmarked.contains(partition) && target.declaration().id() != null;
+  }
+
   /** Whether the group has ever got past a record. */
   boolean hasRead() {
     return hasRead;
@@ -157,7 +166,10 @@ final class GroupOffsets {
   boolean commit(Consumer<?, ?> consumer, Map<TopicPartition, Position> positions) {
     var marked = new HashMap<TopicPartition, OffsetAndMetadata>();
     positions.forEach((partition, position) ->
-        marked.put(partition, group.mark(position, owedFrom(partition, position.topicId()))));
+        marked.put(
+            partition,
+            group.mark(
+                position, owedFrom(partition, position.topicId()), target.declaration().id())));
     try {
       consumer.commitSync(marked, BROKER_TIMEOUT);
     } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
@@ -173,11 +185,15 @@ final class GroupOffsets {
     refreshes++;
     ids = answer.ids;
     Map<TopicPartition, OffsetAndMetadata> found = answer.found;
-    group.requireOwn(found.values());
+    group.requireOwn(found.values(), target);
+    unmarked.clear();
     committed = new HashMap<>();
     found.forEach((partition, offset) -> {
       Position position = Group.position(offset);
       committed.put(partition, position);
+      if (Group.datasetId(offset) == null) {
+        unmarked.add(partition);
+      }
       oweFrom(partition, position.topicId(), Group.owedFrom(offset));
       String id = position.topicId().isEmpty() ? ids.get(partition) : position.topicId();
       if (id != null && !committedSinceAsked.contains(partition)) {

@@ -2,7 +2,10 @@ package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.ClusterOptions;
 import io.gridfold.cli.data.ReadOptions;
+import io.gridfold.cli.data.Target;
 import io.gridfold.cli.data.Uploader;
+import io.gridfold.input.InputOptions;
+import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,7 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,6 +28,12 @@ import picocli.CommandLine.Option;
     description = "Store the CSV, JSON or line protocol of Kafka topics, each reading once.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 final class KafkaCommand implements Callable<Integer> {
+  /** By Kafka's defaults. */
+  private static final int LARGEST_RECORD_BYTES = 1 << 20;
+
+  /** A poll's records are also held as rows, as requests and, if they are bad, as dead letters. */
+  private static final int POLLS_IN_HEAP = 32;
+
   @Option(names = "--dataset", required = true, paramLabel = "NAME", description = "Where to load.")
   private String dataset;
 
@@ -84,15 +94,15 @@ final class KafkaCommand implements Callable<Integer> {
         var writer = new RecordWriter(uploader.cluster(), dataset)) {
       var badRatio = new BadRecordRatio(keepGoing);
       Optional<String> clusterId = uploader.cluster().clusterId();
-      Supplier<RecordReader> readers =
-          () ->
-              new RecordReader(
-                  reading.toInputOptions(dataset, "skip", uploader.awaitTags(dataset)));
+      Target target = uploader.target(dataset);
+      Function<Tags, InputOptions> options = tags -> reading.toInputOptions(dataset, "skip", tags);
       // A wrong option must fail before any record comes.
-      var _ = readers.get();
-      var sink = new RecordSink(writer, readers, deadLetters, badRatio);
+      var keys = new NamedKeys(options.apply(target.declaration().tags()), keepGoing);
+      var sink =
+          new RecordSink(new BatchStore(target, options, keys, writer), deadLetters, badRatio);
       String name = properties.getProperty("group.id", Group.byDefault(dataset, clusterId).name());
-      new KafkaIngest(properties, new Group(name.strip(), dataset, clusterId), sink, badRatio)
+      new KafkaIngest(
+              properties, new Group(name.strip(), dataset, clusterId), target, sink, badRatio)
           .run(topics, exitAtEnd, deadLetters.folder());
     }
     return 0;
@@ -112,6 +122,17 @@ final class KafkaCommand implements Callable<Integer> {
     }
     properties.putIfAbsent("isolation.level", "read_committed");
     properties.putIfAbsent("allow.auto.create.topics", "false");
+    // Only a count bounds a poll, and each record may unpack to the largest that a producer sends.
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    int records =
+        Math.clamp(
+            heapBytes / POLLS_IN_HEAP / LARGEST_RECORD_BYTES,
+            1,
+            ConsumerConfig.DEFAULT_MAX_POLL_RECORDS);
+    properties.putIfAbsent("max.poll.records", Integer.toString(records));
+    properties.putIfAbsent(
+        "fetch.max.bytes",
+        Long.toString(Math.min(heapBytes / POLLS_IN_HEAP, ConsumerConfig.DEFAULT_FETCH_MAX_BYTES)));
     // Whatever the file says: a commit before the acknowledgement could lose readings.
     properties.setProperty("enable.auto.commit", "false");
     return properties;

@@ -1,6 +1,7 @@
 package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.Progress;
+import io.gridfold.cli.data.Target;
 import io.gridfold.cli.kafka.GroupOffsets.TopicMadeAgain;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,13 +21,16 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 final class KafkaIngest {
   private final Properties properties;
   private final Group group;
+  private final Target target;
   private final RecordSink sink;
   private final BadRecordRatio badRatio;
   private final FirstStart firstStart;
   private final Gaps gaps = new Gaps();
   private volatile boolean stopping;
 
-  KafkaIngest(Properties properties, Group group, RecordSink sink, BadRecordRatio badRatio) {
+  KafkaIngest(
+      Properties properties, Group group, Target target, RecordSink sink, BadRecordRatio badRatio) {
+    this.target = target;
     this.properties = properties;
     this.group = group;
     this.sink = sink;
@@ -63,7 +67,7 @@ final class KafkaIngest {
         var routineCalls = new LeaderCalls(properties)) {
       Progress.say("consumer group: " + group.name());
       var notes = new OffsetNotes(notesFolder, group, brokers.clusterId(), topics);
-      var committed = new GroupOffsets(brokers, group, notes);
+      var committed = new GroupOffsets(brokers, group, notes, target);
       committed.open(firstStart);
       var logs = new Logs(brokers, calls);
       var compaction = new Compaction(logs, gaps, committed);
@@ -91,6 +95,11 @@ final class KafkaIngest {
       }
     } catch (KafkaException e) {
       throw new IOException(explain(e, properties), e);
+    } catch (OutOfMemoryError e) {
+      throw new IOException(
+          "the records of one poll do not fit in memory. Lower max.poll.records or fetch.max.bytes in"
+              + " --properties, or raise -Xmx in GRIDFOLD_JAVA_OPTS",
+          e);
     }
   }
 

@@ -114,7 +114,7 @@ final class Offsets implements ConsumerRebalanceListener {
         start = stored;
       }
       seek(partition, start);
-      if (!start.equals(committed)) {
+      if (!start.equals(committed) || group.lacksDatasetId(partition)) {
         uncommitted.put(partition, start);
       }
       unplaced.remove(partition);

@@ -15,8 +15,21 @@ import java.util.List;
 
 /** Reads one Kafka record's value: what a file may hold, or one JSON object. Immutable. */
 record RecordReader(InputOptions options) {
-  /** A fault that hides the rest of the record counts as one bad row. */
+  /**
+   * A fault that hides the rest of the record counts as one bad row. So does a record of nothing
+   * but lines that are passed over, since a wrong option makes each reading look like that.
+   */
   Parsed read(byte[] value, long nowMillis) {
+    Parsed parsed = readInAnyForm(value, nowMillis);
+    if (parsed.rows().size() > 0 || parsed.rejected() > 0 || parsed.passedOver() == 0) {
+      return parsed;
+    }
+    String cause =
+        "the record has no reading, only lines that --skip covers or that look like titles or comments";
+    return new Parsed(Rows.NONE, 1, List.of(new Parsed.BadRow(1, cause)), 0);
+  }
+
+  private Parsed readInAnyForm(byte[] value, long nowMillis) {
     InputFormat format = InputFormat.ofContent(value, options);
     if (format == InputFormat.NDJSON && !firstLineEndsAnObject(value)) {
       var array = ByteBuffer.allocate(value.length + 2).put((byte) '[').put(value).put((byte) ']');

@@ -7,7 +7,6 @@ import io.gridfold.input.Parsed;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 
@@ -21,14 +20,11 @@ final class RecordSink {
   /** What a record weighs beside its value. */
   private static final int RECORD_BYTES = 64;
 
-  private record Read(ConsumerRecord<byte[], byte[]> record, Parsed parsed) {}
-
-  private final RecordWriter writer;
-  private final Supplier<RecordReader> readers;
+  private final BatchStore store;
   private final DeadLetters deadLetters;
   private final BadRecordRatio badRatio;
   private final List<ConsumerRecord<byte[], byte[]>> unread = new ArrayList<>();
-  private final List<Read> read = new ArrayList<>();
+
   private long batchBytes;
   private long stored;
   private long expired;
@@ -38,13 +34,8 @@ final class RecordSink {
   private long recordsAtReport;
   private long badRecordsAtReport;
 
-  RecordSink(
-      RecordWriter writer,
-      Supplier<RecordReader> readers,
-      DeadLetters deadLetters,
-      BadRecordRatio badRatio) {
-    this.writer = writer;
-    this.readers = readers;
+  RecordSink(BatchStore store, DeadLetters deadLetters, BadRecordRatio badRatio) {
+    this.store = store;
     this.deadLetters = deadLetters;
     this.badRatio = badRatio;
   }
@@ -54,27 +45,10 @@ final class RecordSink {
     for (ConsumerRecord<byte[], byte[]> record : polled) {
       records++;
       batchBytes += RECORD_BYTES + Math.max(0, record.serializedValueSize());
-      unread.add(record);
-    }
-  }
-
-  /** The reader is made after the records came, so it knows every tag declared before them. */
-  private void startToStore() {
-    if (unread.isEmpty()) {
-      return;
-    }
-    RecordReader reader = readers.get();
-    writer.useTags(reader.options().tags());
-    long nowMillis = System.currentTimeMillis();
-    for (ConsumerRecord<byte[], byte[]> record : unread) {
       if (record.value() != null) {
-        Parsed parsed = reader.read(record.value(), nowMillis);
-        writer.add(parsed.rows());
-        passedOver += parsed.passedOver();
-        read.add(new Read(record, parsed));
+        unread.add(record);
       }
     }
-    unread.clear();
   }
 
   /** Whether any record was added since the last flush. */
@@ -87,19 +61,24 @@ final class RecordSink {
   }
 
   /** Returns once the cluster has acknowledged the good rows. */
-  void flush() {
-    startToStore();
-    RecordWriter.Outcome outcome = writer.flush();
+  void flush(boolean groupHasRead) throws IOException {
+    batchBytes = 0;
+    if (unread.isEmpty()) {
+      return;
+    }
+    BatchStore.Stored batch =
+        store.store(unread.stream().map(ConsumerRecord::value).toList(), groupHasRead);
+    RecordWriter.Outcome outcome = batch.outcome();
     stored += outcome.stored();
     expired += outcome.expired();
-    int row = 0;
-    for (Read one : read) {
-      int rows = one.parsed().rows().size();
-      count(one.record(), one.parsed(), outcome.refusals(row, row + rows), outcome.stored() == 0);
+    for (int at = 0, row = 0; at < unread.size(); at++) {
+      Parsed parsed = batch.records().get(at);
+      int rows = parsed.rows().size();
+      passedOver += parsed.passedOver();
+      count(unread.get(at), parsed, outcome.refusals(row, row + rows), outcome.stored() == 0);
       row += rows;
     }
-    read.clear();
-    batchBytes = 0;
+    unread.clear();
   }
 
   /** Returns once the bad records so far are on disk. */
@@ -153,7 +132,11 @@ final class RecordSink {
     }
     String cause =
         ReadOptions.withFlags(
-            parsed.rejected() > 0 ? parsed.errors().getFirst().message() : refusals.getFirst());
+                parsed.rejected() > 0 ? parsed.errors().getFirst().message() : refusals.getFirst())
+            // The option would take the first reading of each record that has no title.
+            .replace(
+                "if it is a title, give",
+                "only if every record has such a title above its readings, give");
     deadLetters.add(record, cause);
     if (mostlyBad) {
       badRatio.bad(cause);

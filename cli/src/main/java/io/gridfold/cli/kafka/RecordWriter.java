@@ -1,5 +1,6 @@
 package io.gridfold.cli.kafka;
 
+import io.gridfold.cli.data.Declaration;
 import io.gridfold.cli.data.Pipeline;
 import io.gridfold.cli.data.Uploader;
 import io.gridfold.client.Gridfold;
@@ -7,7 +8,6 @@ import io.gridfold.client.GridfoldException;
 import io.gridfold.client.WriteResult;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
-import io.gridfold.reading.Tags;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -47,20 +47,29 @@ final class RecordWriter implements AutoCloseable {
 
   private final Gridfold cluster;
   private final String dataset;
-  private final Pipeline pipeline = new Pipeline(Uploader.IN_FLIGHT);
+  private Pipeline pipeline = new Pipeline(Uploader.IN_FLIGHT);
   private RowsBuilder batch = new RowsBuilder(0);
   private Outcome outcome = new Outcome();
   private int sentRows;
-  private Tags tags = Tags.NONE;
+  private Declaration declared = Declaration.MISSING;
 
   RecordWriter(Gridfold cluster, String dataset) {
     this.cluster = cluster;
     this.dataset = dataset;
   }
 
-  /** Says what the codes mean in all rows of the next flush. Call it before adding any. */
-  void useTags(Tags next) {
-    tags = next;
+  /** Says what all rows of the next flush were read for. Call it before adding any. */
+  void writeFor(Declaration next) {
+    declared = next;
+  }
+
+  /** Forgets the rows since the last flush, and their failure. */
+  void abandon() {
+    pipeline.close();
+    pipeline = new Pipeline(Uploader.IN_FLIGHT);
+    batch = new RowsBuilder(0);
+    outcome = new Outcome();
+    sentRows = 0;
   }
 
   void add(Rows rows) {
@@ -93,13 +102,13 @@ final class RecordWriter implements AutoCloseable {
     Rows rows = batch.build();
     int first = sentRows;
     Outcome shared = outcome;
-    Tags theirs = tags;
+    Declaration theirs = declared;
     pipeline.submit(() -> write(rows, theirs, first, shared));
     sentRows += rows.size();
     batch = new RowsBuilder(rows.size());
   }
 
-  private void write(Rows rows, Tags theirs, int first, Outcome shared) {
+  private void write(Rows rows, Declaration theirs, int first, Outcome shared) {
     WriteResult result;
     try {
       result = post(rows, theirs);
@@ -137,9 +146,12 @@ final class RecordWriter implements AutoCloseable {
     }
   }
 
-  private WriteResult post(Rows rows, Tags theirs) {
+  private WriteResult post(Rows rows, Declaration theirs) {
     return cluster.write(
-        dataset, "text/csv", Uploader.body(rows, theirs), Map.of("on_error", "skip"));
+        dataset,
+        theirs.addTo("text/csv"),
+        Uploader.body(rows, theirs.tags()),
+        Map.of("on_error", "skip"));
   }
 
   /** A sensor may hold line ends. */

@@ -61,7 +61,7 @@ record Subscription(
         idle = false;
         patiently(() -> offsets.recover(e));
       }
-      sink.flush();
+      sink.flush(group.hasRead());
       last |= stopping.getAsBoolean();
       if (!badRatio.isNearlyAll(group.hasRead())) {
         sink.keepBadRecords();

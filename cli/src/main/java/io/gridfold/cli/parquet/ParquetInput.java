@@ -83,6 +83,16 @@ public final class ParquetInput implements AutoCloseable {
         && String.valueOf(footer.createdBy()).startsWith("hardwood");
   }
 
+  /** The names of its tags, if it is an export, or a tool has rewritten one and kept its cut. */
+  public List<String> exportedTags() {
+    return file.getFileMetaData().keyValueMetadata().containsKey(ParquetOutput.CUT_KEY)
+        ? file.getFileSchema().getColumns().stream()
+            .map(one -> one.fieldPath().toString())
+            .filter(name -> !List.of("sensor", "time", "lat", "lon", "value").contains(name))
+            .toList()
+        : List.of();
+  }
+
   /** Hands on batches of readings, with their bad rows. */
   public void read(
       InputOptions options, LongSupplier clockMillis, int batchRows, Consumer<Parsed> sink)

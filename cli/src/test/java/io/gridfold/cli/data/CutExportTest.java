@@ -264,7 +264,7 @@ class CutExportTest {
   }
 
   private static boolean isUnchanged(String csv) {
-    var check = new ExportSeal.Check();
+    var check = new ExportSeal.Check(Tags.NONE);
     check.add(
         Input.parse(InputFormat.CSV, InputOptions.DEFAULTS, csv.getBytes(UTF_8), Long.MAX_VALUE / 2)
             .rows());

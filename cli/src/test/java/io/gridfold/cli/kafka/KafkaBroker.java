@@ -131,6 +131,12 @@ final class KafkaBroker implements AutoCloseable {
     process = Gridfold.start(java("kafka.Kafka", config.toString()), dir.resolve("broker.log"));
   }
 
+  /** All that its process has written, to sockets and to files. */
+  long writtenBytes() throws IOException {
+    String counts = Files.readString(Path.of("/proc/" + process.pid() + "/io"));
+    return Long.parseLong(counts.replaceFirst("(?s).*wchar: (\\d+).*", "$1"));
+  }
+
   /** As kill -9. */
   void kill() {
     process.destroyForcibly().onExit().join();

@@ -3,6 +3,8 @@ package io.gridfold.cli.kafka;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import io.gridfold.cli.data.Declaration;
+import io.gridfold.cli.data.Target;
 import io.gridfold.cli.fixture.Gridfold;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -45,7 +47,8 @@ class KafkaLeadersIT extends KafkaFixture {
         var calls = new LeaderCalls(settings)) {
       silent.configureBlocking(false);
       var notes = new OffsetNotes(dir, group, brokers.clusterId(), topics);
-      var committed = new GroupOffsets(brokers, group, notes);
+      var committed =
+          new GroupOffsets(brokers, group, notes, new Target("any", () -> Declaration.MISSING));
       committed.open(new FirstStart("earliest"));
       var logs = new Logs(brokers, calls);
       var gaps = new Gaps();

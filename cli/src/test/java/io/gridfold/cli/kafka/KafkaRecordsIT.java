@@ -255,6 +255,46 @@ class KafkaRecordsIT extends KafkaFixture {
     Samples.assertHolds(6000, live, 0, "packed");
   }
 
+  @Test
+  void aBacklogOfTheLargestRecordsFitsASmallHeap() throws Exception {
+    createTopic("large");
+    var text = new StringSerializer();
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address(), "compression.type", "gzip");
+    try (var producer = new KafkaProducer<>(settings, text, text)) {
+      for (int n = 0; n < 300; n++) {
+        var _ = producer.send(new ProducerRecord<>("large", Samples.json(n) + " ".repeat(900_000)));
+      }
+    }
+    ProcessBuilder ingest = ingest(live, "large", "--exit-at-end");
+    ingest.environment().put("GRIDFOLD_JAVA_OPTS", "-Xmx128m");
+    Gridfold.run(ingest, "").succeeded();
+    Samples.assertHolds(300, live, 0, "large");
+  }
+
+  @Test
+  void aRecordThatIsWhollyPassedOverIsBad() throws Exception {
+    createTopic("lines");
+    sendText("lines", Samples.csvRow(0), Samples.csvRow(1), "#17 1767600000000 52.5 13.4 30");
+    String columns = "--columns=sensor,time,lat,lon,value";
+    assertFails("stopped without committing", toEnd(live, "lines", columns, "--skip=1"));
+    assertEquals(
+        "Ingested 2 readings from 3 records; 1 bad record.\n",
+        toEnd(live, "lines", columns).succeeded());
+    assertTrue(Files.readString(letters("lines")).contains("#17"));
+  }
+
+  @Test
+  void aSkippedLineDoesNotDecideTheFormat() throws Exception {
+    createTopic("topped");
+    sendText(
+        "topped",
+        "{\"gateway\": 7}\n" + Samples.csv(0, 2),
+        "batch,gateway=7 rows=2\r\n" + Samples.csv(2, 4));
+    toEnd(live, "topped", "--skip=1").succeeded();
+    Samples.assertHolds(4, live, 0, "topped");
+  }
+
   private void sendText(String topic, String... values) {
     send(topic, Stream.of(values).map(text -> text.getBytes(UTF_8)).toList());
   }

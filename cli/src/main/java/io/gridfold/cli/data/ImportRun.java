@@ -1,0 +1,200 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.cli.parquet.ParquetInput;
+import io.gridfold.input.BadInputException;
+import io.gridfold.input.InputFormat;
+import io.gridfold.input.InputOptions;
+import io.gridfold.input.Parsed;
+import io.gridfold.input.StoredReadings;
+import io.gridfold.reading.Rows;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/** One reading of an import's files, under one declaration. Each file has a thread of its own. */
+final class ImportRun {
+  private static final int FILES_AT_ONCE = 4;
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  interface Sink {
+    void accept(Rows rows, boolean stored);
+  }
+
+  /** Counts one file's rows, and reports the bad ones. */
+  private static final class Tally {
+    private final String name;
+    long good;
+    long bad;
+    long passedOver;
+
+    Tally(String name) {
+      this.name = name;
+    }
+
+    void add(InputFormat format, Parsed batch) {
+      good += batch.rows().size();
+      bad += batch.rejected();
+      passedOver += batch.passedOver();
+      for (Parsed.BadRow row : batch.errors()) {
+        Progress.say(
+            name + ": " + format.place(row.line()) + ": " + ReadOptions.withFlags(row.message()));
+      }
+    }
+  }
+
+  private final List<Path> files;
+  private final Sources sources;
+  private final ImportReader.Settings settings;
+  private final TagCheck tags;
+  private final AtomicLong skipped = new AtomicLong();
+  private final Set<String> faultsOfFiles = new ConcurrentSkipListSet<>();
+
+  ImportRun(List<Path> files, ImportReader.Settings settings, TagCheck tags) throws IOException {
+    this.files = files;
+    this.settings = settings;
+    this.tags = tags;
+    sources = new Sources(files);
+  }
+
+  /** Gives a summary of what was read. */
+  String load(Sink sink, Runnable drain, LongSupplier done) {
+    checkTags();
+    try (var progress = new Progress(done, sources::shareRead);
+        var readers = new Pipeline(FILES_AT_ONCE)) {
+      for (Path file : files) {
+        readers.submit(() -> naming(file, () -> read(file, sink)));
+      }
+      readers.await();
+      drain.run();
+      return progress.summary();
+    }
+  }
+
+  private void checkTags() {
+    var texts = new ArrayList<Path>();
+    for (Path file : files) {
+      naming(
+          file,
+          () -> {
+            if (isParquet(file)) {
+              try (var table = new ParquetInput(file)) {
+                tags.checkTable(table);
+              }
+            } else if (!Sources.isPipe(file)) {
+              try (var in = new Sources(List.of(file)).open(file)) {
+                tags.checkFile(file, new ImportReader(in, false, settings));
+              }
+              texts.add(file);
+            }
+          });
+    }
+    // A table or a pipe answers for the named keys itself.
+    if (texts.equals(files)) {
+      tags.requireNamedKeys();
+    }
+  }
+
+  private boolean isParquet(Path file) throws IOException {
+    return !Sources.isPipe(file)
+        && (settings.format() == null
+            ? ParquetInput.isIn(file)
+            : settings.format() == InputFormat.PARQUET);
+  }
+
+  private void read(Path file, Sink sink) throws IOException {
+    String name = Sources.name(file);
+    var tally = new Tally(name);
+    if (isParquet(file)) {
+      readParquet(file, tally, sink);
+    } else {
+      readText(file, tally, sink);
+    }
+    skipped.addAndGet(tally.bad);
+    if (tally.passedOver > 0) {
+      Progress.say(name + ": " + ReadOptions.passedOver(tally.passedOver));
+    }
+    if (tally.good == 0) {
+      faultsOfFiles.add((tally.bad > 0 ? "every row is bad in " : "there is no row in ") + name);
+    }
+  }
+
+  /** Puts the file's name before any fault. */
+  private static void naming(Path file, Step step) {
+    String name = Sources.name(file);
+    try {
+      step.run();
+    } catch (EOFException e) {
+      throw new BadInputException(name + ": the gzip data ends early, so the file is incomplete");
+    } catch (BadInputException | IOException e) {
+      String cause = ReadOptions.withFlags(String.valueOf(e.getMessage()));
+      throw new BadInputException(
+          name
+              + ": "
+              + cause
+              + (cause.contains("ahead of the clock") ? ". If it is meant, give --future" : ""));
+    }
+  }
+
+  private void readText(Path file, Tally tally, Sink sink) throws IOException {
+    try (var in = sources.open(file)) {
+      boolean piped = Sources.isPipe(file);
+      var reader = new ImportReader(in, piped, settings);
+      if (piped) {
+        tags.checkStart(file, reader);
+      }
+      reader.read(
+          batch -> {
+            tally.add(reader.format, batch);
+            if (piped) {
+              tags.checkPiped(batch);
+            }
+          },
+          rows -> sink.accept(rows, reader.stored));
+    }
+  }
+
+  private void readParquet(Path file, Tally tally, Sink sink) throws IOException {
+    InputOptions options = settings.options();
+    try (var table = new ParquetInput(file)) {
+      boolean stored = settings.future() || table.isExport();
+      double rowBytes = (double) Files.size(file) / Math.max(1, table.rows());
+      table.read(
+          table.isExport() ? options.forStoredReadings() : options,
+          stored ? () -> StoredReadings.CLOCK_MILLIS : System::currentTimeMillis,
+          Uploader.BATCH_ROWS,
+          batch -> {
+            tally.add(InputFormat.PARQUET, batch);
+            sources.countAsRead(Math.round(rowBytes * (batch.rows().size() + batch.rejected())));
+            sink.accept(batch.rows(), stored);
+          });
+    }
+  }
+
+  /**
+   * Skipping is for some bad rows. A file with no good one has the wrong format or options, or is
+   * what a failed command left.
+   */
+  void requireGoodRows(long others) throws IOException {
+    if (!faultsOfFiles.isEmpty()) {
+      throw new IOException(
+          String.join("; ", faultsOfFiles)
+              + (others == 0
+                  ? ""
+                  : ". The other files gave " + Progress.count(others, "reading") + skippedNote()));
+    }
+  }
+
+  String skippedNote() {
+    return skipped.get() == 0 ? "." : "; skipped " + Progress.count(skipped.get(), "bad row") + ".";
+  }
+}

@@ -1,0 +1,103 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.cli.parquet.ParquetInput;
+import io.gridfold.input.BadInputException;
+import io.gridfold.input.ExportStart;
+import io.gridfold.input.NamedTags;
+import io.gridfold.input.Parsed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Refuses an import that would lose tags, since no later one could add them: an export with tags
+ * that the dataset lacks, and input in which no reading has the key that {@code --tag} names. Files
+ * are checked before anything is stored, and a pipe before any of its own rows is. Thread-safe.
+ */
+final class TagCheck {
+  /** Ends the reading of a file. */
+  private static final class Found extends RuntimeException {}
+
+  private final String dataset;
+  private final ImportReader.Settings settings;
+  private final boolean mayDrop;
+  private final NamedTags named;
+
+  /**
+   * Prepares for one reading of the files.
+   *
+   * @param mayDrop whether an export may have tags that the options do not know
+   */
+  TagCheck(String dataset, ImportReader.Settings settings, boolean mayDrop) {
+    this.dataset = dataset;
+    this.settings = settings;
+    this.mayDrop = mayDrop;
+    named = new NamedTags(settings.options());
+  }
+
+  void checkTable(ParquetInput table) {
+    refuse(unread(table.exportedTags()));
+  }
+
+  /** Reads only as far as it must. */
+  void checkFile(Path file, ImportReader reader) throws IOException {
+    checkStart(file, reader);
+    if (named.areFound()) {
+      return;
+    }
+    try {
+      reader.read(
+          batch -> {
+            named.see(batch);
+            if (named.areFound()) {
+              throw new Found();
+            }
+          },
+          _ -> {});
+    } catch (Found _) {
+      // The rest may lack the keys.
+    }
+  }
+
+  void checkStart(Path file, ImportReader reader) {
+    List<String> unread = unread(reader.exportedTags);
+    if (unread.isEmpty()) {
+      return;
+    }
+    if (reader.sealed || (!Sources.isPipe(file) && FileStamp.showsUnchanged(file))) {
+      refuse(unread);
+    }
+    // A tiny or sorted export has the bytes of any other file with unused columns.
+    Progress.say(
+        Sources.name(file)
+            + ": not stored, since the dataset has no such tag: "
+            + String.join(", ", unread));
+  }
+
+  /** A pipe cannot be read twice, so its first rows must have the keys. */
+  void checkPiped(Parsed batch) {
+    named.see(batch);
+    if (batch.rows().size() > 0 && named.fault() instanceof String fault) {
+      throw new BadInputException(
+          "in its first " + Progress.count(batch.rows().size(), "reading") + " " + fault);
+    }
+  }
+
+  /** Call it once every file has been checked. */
+  void requireNamedKeys() {
+    if (named.fault() instanceof String fault) {
+      throw new BadInputException(ReadOptions.withFlags("in all the readings, " + fault));
+    }
+  }
+
+  private List<String> unread(List<String> exportedTags) {
+    return mayDrop ? List.of() : settings.options().unread(exportedTags);
+  }
+
+  private void refuse(List<String> unread) {
+    if (!unread.isEmpty()) {
+      throw new BadInputException(
+          ExportStart.undeclared(unread, dataset) + ", or give --drop-tags");
+    }
+  }
+}

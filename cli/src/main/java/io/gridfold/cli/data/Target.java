@@ -1,0 +1,53 @@
+package io.gridfold.cli.data;
+
+import java.util.function.Supplier;
+
+/**
+ * The one dataset that a command loads, whose tags may grow meanwhile. A later dataset of the same
+ * name is another, which lacks what was loaded so far. One thread uses it.
+ */
+public final class Target {
+  private final String name;
+  private final Supplier<Declaration> cluster;
+  private Declaration known;
+
+  public Target(String name, Supplier<Declaration> cluster) {
+    this.name = name;
+    this.cluster = cluster;
+    known = cluster.get();
+  }
+
+  public Declaration declaration() {
+    return known;
+  }
+
+  /** Asks again, and says whether the tags have grown. Fails if the dataset was deleted. */
+  public boolean refresh() {
+    Declaration before = known;
+    Declaration now = cluster.get();
+    // During an upgrade only some nodes give the id.
+    String id = now.id() == null ? before.id() : now.id();
+    if ((before.exists() && !now.exists())
+        || (before.id() != null && !before.id().equals(id))
+        || !now.tags().includes(before.tags())) {
+      throw deleted();
+    }
+    known = new Declaration(now.exists(), id, now.tags());
+    return !now.tags().equals(before.tags());
+  }
+
+  /** As {@link #refresh}, after a write that has made the dataset. */
+  public void refreshOnceMade() {
+    refresh();
+    if (!known.exists()) {
+      throw deleted();
+    }
+  }
+
+  private IllegalStateException deleted() {
+    return new IllegalStateException(
+        "stopped, since the dataset "
+            + name
+            + " was deleted, with its tags and all that was loaded so far");
+  }
+}

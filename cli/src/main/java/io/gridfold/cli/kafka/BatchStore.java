@@ -1,0 +1,61 @@
+package io.gridfold.cli.kafka;
+
+import io.gridfold.cli.data.Declaration;
+import io.gridfold.cli.data.Target;
+import io.gridfold.client.GridfoldException;
+import io.gridfold.input.InputOptions;
+import io.gridfold.input.Parsed;
+import io.gridfold.reading.Tags;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Stores a batch of records in one known dataset, with all the tags that it has declared by then.
+ * One thread uses it.
+ */
+record BatchStore(
+    Target target, Function<Tags, InputOptions> options, NamedKeys keys, RecordWriter writer) {
+  /** Each record as it was read, and what became of all their rows. */
+  record Stored(List<Parsed> records, RecordWriter.Outcome outcome) {}
+
+  Stored store(List<byte[]> values, boolean groupHasRead) throws IOException {
+    // Asked after the records came, so that no name which was declared before them is called bad.
+    target.refresh();
+    while (true) {
+      Declaration declared = target.declaration();
+      try {
+        Stored stored = store(values, declared, groupHasRead);
+        if (declared.exists() || stored.outcome.stored() + stored.outcome.expired() == 0) {
+          return stored;
+        }
+        // The offsets will name a dataset, and only a write for that one shows that it has the
+        // rows.
+        target.refreshOnceMade();
+      } catch (GridfoldException refusal) {
+        writer.abandon();
+        if (!target.refresh()) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
+  private Stored store(List<byte[]> values, Declaration declared, boolean groupHasRead)
+      throws IOException {
+    var reader = new RecordReader(options.apply(declared.tags()));
+    long nowMillis = System.currentTimeMillis();
+    if (keys.areInDoubt()) {
+      keys.check(
+          values.stream().map(value -> reader.read(value, nowMillis)).toList(), groupHasRead);
+    }
+    writer.writeFor(declared);
+    var records = new ArrayList<Parsed>(values.size());
+    for (byte[] value : values) {
+      records.add(reader.read(value, nowMillis));
+      writer.add(records.getLast().rows());
+    }
+    return new Stored(records, writer.flush());
+  }
+}

@@ -1,0 +1,35 @@
+package io.gridfold.cli.kafka;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BadRecordRatioTest {
+  private final BadRecordRatio ratio = new BadRecordRatio(false);
+
+  @Test
+  void aLongRunThatTurnsBadStops() {
+    add(1_000_000, 100);
+    assertTrue(ratio.isNearlyAll(true));
+    for (int round = 0; round < 495; round++) {
+      assertFalse(ratio.isSettled(true));
+      add(1, 20);
+    }
+    assertTrue(ratio.isSettled(false));
+    assertTrue(ratio.failure().getMessage().contains("10,000 bad records"));
+  }
+
+  @Test
+  void aBurstOfBadRecordsHoldsItUpOnlyUntilGoodOnesFollow() {
+    add(1_000_000, 900);
+    add(101, 99);
+    assertFalse(ratio.isNearlyAll(true));
+  }
+
+  private void add(int good, int bad) {
+    IntStream.range(0, good).forEach(_ -> ratio.good());
+    IntStream.range(0, bad).forEach(_ -> ratio.bad("junk"));
+  }
+}

@@ -1,0 +1,115 @@
+package io.gridfold.cli.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.gridfold.cli.data.Samples;
+import io.gridfold.cli.data.Trucks;
+import io.gridfold.cli.fixture.Gate;
+import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.cli.fixture.Gridfold.Result;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** What an ingest commits is in one dataset, with that dataset's tags. */
+class KafkaDatasetsIT extends KafkaFixture {
+  @Test
+  void aDatasetThatIsMadeAgainInheritsNoOffsets() throws Exception {
+    var trucks = topicOfTrucks("remade");
+    toEnd(live, "remade").succeeded();
+    trucks.delete("remade");
+    assertFails("has been deleted", toEnd(live, "remade"));
+    trucks.declare("remade", Trucks.TAGS);
+    assertFails("has been deleted", toEnd(live, "remade"));
+    toEnd(live, "remade", "--group=again").succeeded();
+    trucks.assertHolds(20, "remade");
+  }
+
+  @Test
+  void olderOffsetsGetTheirDatasetsIdThoughNoRecordComes() throws Exception {
+    var trucks = topicOfTrucks("quiet");
+    trucks.declare("quiet", Trucks.TAGS);
+    String topic =
+        "topic "
+            + admin.describeTopics(List.of("quiet")).allTopicNames().get().get("quiet").topicId()
+            + " for ";
+    var offsets =
+        Map.of(
+            new TopicPartition("quiet", 0),
+            new OffsetAndMetadata(1, topic),
+            new TopicPartition("quiet", 1),
+            new OffsetAndMetadata(0, topic));
+    admin.alterConsumerGroupOffsets(group("quiet"), offsets).all().get();
+    toEnd(live, "quiet").succeeded();
+    trucks.delete("quiet");
+    trucks.declare("quiet", Trucks.TAGS);
+    assertFails("has been deleted", toEnd(live, "quiet"));
+  }
+
+  @Test
+  void aRunningIngestStopsWhenItsDatasetIsDeleted() throws Exception {
+    var trucks = topicOfTrucks("deleted");
+    trucks.declare("deleted", Trucks.TAGS);
+    Process ingest = follow("deleted");
+    Gridfold.await("the first commit", () -> committed(group("deleted")) == 1);
+    trucks.delete("deleted");
+    send("deleted", List.of(Trucks.csv(30).getBytes(UTF_8)));
+    Gridfold.await("its end", () -> !ingest.isAlive() || committed(group("deleted")) > 1);
+    assertEquals(1, committed(group("deleted")));
+    assertEquals(1, ingest.exitValue());
+    trucks.assertMissing("deleted");
+  }
+
+  @Test
+  void aBatchThatADeletionOvertakesIsNotCommitted() throws Exception {
+    var trucks = topicOfTrucks("late");
+    trucks.declare("late", Trucks.TAGS);
+    assertFails("was deleted", toEndWithStepBeforeWrite("late", () -> trucks.delete("late")));
+    assertEquals(0, committed(group("late")));
+    trucks.assertMissing("late");
+  }
+
+  @Test
+  void aBatchThatADeclarationOvertakesIsReadAgain() throws Exception {
+    var trucks = topicOfTrucks("grown");
+    assertEquals(
+        "Ingested 20 readings from 1 record; 0 bad records.\n",
+        toEndWithStepBeforeWrite("grown", () -> trucks.declare("grown", Trucks.TAGS)).succeeded());
+    trucks.assertHolds(20, "grown");
+  }
+
+  @Test
+  void aNewGroupStoresNothingIfNoRecordHasANamedKey() throws Exception {
+    var trucks = new Trucks(live);
+    trucks.declare("named", Trucks.TAGS);
+    createTopic("named");
+    String tags = ",\"class\":\"truck\",\"gps\":{\"bearing\":273}}";
+    String rows =
+        IntStream.range(0, 40)
+            .mapToObj(n -> Samples.json(n).replace("}", tags))
+            .collect(Collectors.joining("\n"));
+    send("named", List.of(rows.getBytes(UTF_8)));
+    assertFails("\"bearing\"", toEnd(live, "named", "--tag=heading=bearing"));
+    toEnd(live, "named", "--tag=heading=gps.bearing").succeeded();
+    trucks.assertHolds(40, "named");
+  }
+
+  private Trucks topicOfTrucks(String name) throws Exception {
+    createTopic(name);
+    send(name, List.of(Trucks.csv(20).getBytes(UTF_8)));
+    return new Trucks(live);
+  }
+
+  private Result toEndWithStepBeforeWrite(String name, Runnable step) throws Exception {
+    try (var gate = Gate.before("POST", live.url(0), step)) {
+      ProcessBuilder ingest = ingest(live, name, "--exit-at-end");
+      ingest.command().replaceAll(word -> word.startsWith("--url=") ? "--url=" + gate.url() : word);
+      return Gridfold.run(ingest, "");
+    }
+  }
+}
