@@ -8,6 +8,7 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.ledger.LeaderMessage.FirstPlaces;
 import io.gridfold.ledger.LeaderMessage.Join;
+import io.gridfold.ledger.NodeInfo;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -29,6 +30,7 @@ final class Controller {
   private final CommandRunner commands;
   private final FirstLayers firstLayers;
   private final Prefixes prefixes;
+  private final Trimmer trimmer;
   private final Retention retention;
   private final List<Policy> quick;
   private final List<Policy> slow;
@@ -49,6 +51,7 @@ final class Controller {
     commands = new CommandRunner(context, heartbeats);
     firstLayers = new FirstLayers(context, heartbeats);
     prefixes = new Prefixes(context, heartbeats, traffic);
+    trimmer = new Trimmer(context, heartbeats);
     retention = new Retention(context, heartbeats, () -> ticks * TICK_NANOS);
     quick =
         List.of(
@@ -67,7 +70,7 @@ final class Controller {
                 consensus),
             new Retiler(context, heartbeats, traffic),
             new Replicas(context, heartbeats, absences),
-            new Trimmer(context, heartbeats),
+            trimmer,
             retention);
     due.add(membership);
   }
@@ -123,6 +126,10 @@ final class Controller {
       if (change != null) {
         if (!change.nodes().isEmpty()) {
           due.add(prefixes);
+        }
+        if (change.nodes().stream().anyMatch(node -> node.health() == NodeInfo.Health.GIVEN_UP)) {
+          // An operator who sees that goes on to ask what is lost.
+          due.addFirst(trimmer);
         }
         if (change.header().commandCut() == change.cut()) {
           retention.onCommands(change);

@@ -11,6 +11,7 @@ import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.TileHold;
+import io.gridfold.tile.Holdings;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 
@@ -27,6 +27,15 @@ import java.util.stream.LongStream;
  * for a tile. It lives for one plan.
  */
 final class GapFinder {
+  /**
+   * How far a tile's running copies have come among the cuts at which it needs a missing chunk.
+   *
+   * @param savedCut the last that one of them has in files, or 0
+   * @param unsavedCut the next, or 0
+   * @param allStalled whether none of them is before or past that one
+   */
+  private record Standing(long savedCut, long unsavedCut, boolean allStalled) {}
+
   final List<ChunkRun> missing;
   private final Context context;
   private final ClusterMap map;
@@ -59,17 +68,20 @@ final class GapFinder {
     }
   }
 
-  /** A node that has yet to speak changes nothing. One that has the only copy stops by itself. */
+  /**
+   * A node that has yet to speak of the present gaps changes nothing. A lone one stops by itself.
+   */
   private List<ChunkRun> missingOf(StreamInfo stream) {
     List<List<ChunkRun>> lacks =
         stream.replicas().stream()
             .filter(map::isUp)
             .map(node ->
                 heartbeats.last(node) instanceof Heartbeat beat
+                        && beat.cut() >= map.gaps().changedAt()
                     ? beat.lackedChunks()
                     : map.gaps().missing())
             .toList();
-    if (stream.replicas().size() == 1 || lacks.stream().anyMatch(List::isEmpty)) {
+    if (map.isLone() || lacks.stream().anyMatch(List::isEmpty)) {
       return List.of();
     }
     CutLog.Progress progress = context.cuts().progress(stream.id());
@@ -99,7 +111,7 @@ final class GapFinder {
 
   /** Whether the buffer cannot fill it, and each holder is given up or has found no copy. */
   boolean isGone(Tile tile) {
-    return tile.holders().size() > 1
+    return !map.isLone()
         && (tile.stage() == Tile.Stage.SUCCESSOR || context.cuts().trimmedTouch(tile.id()) > 0)
         && tile.holders().stream().allMatch(node -> hasNoCopy(node, tile));
   }
@@ -108,29 +120,65 @@ final class GapFinder {
     if (map.node(node) instanceof NodeInfo info && !info.isUp()) {
       return info.health() == NodeInfo.Health.GIVEN_UP;
     }
-    return heartbeats.lacks(node, tile)
-        && heartbeats.last(node) instanceof Heartbeat beat
-        && !beat.holdings().untried().contains(tile.id());
+    return heartbeats.hasFoundNoCopy(node, tile);
   }
 
-  /** The hold that describes a tile whose holders {@link #isHeard have spoken}. */
+  /**
+   * The hold that describes a tile whose holders {@link #isHeard have spoken}. A loss that has been
+   * named stands until some holder shows the readings, so one that is only starting hides nothing.
+   */
   TileHold judge(Tile tile, boolean thin) {
-    NavigableSet<Long> cuts = needs.getOrDefault(tile.id(), Collections.emptyNavigableSet());
-    long durable = 0;
-    var stalls = new TreeSet<Long>();
-    for (NodeId node : tile.holders()) {
-      if (heartbeats.holds(node, tile) && heartbeats.last(node) instanceof Heartbeat beat) {
-        durable = Math.max(durable, beat.holdings().durableThrough(tile.id()));
-        stalls.add(beat.holdings().stalledAt(tile.id()));
-      }
-    }
+    Standing standing = standingOf(tile);
     long trim = map.header().trimOf(tile.id());
-    long saved = Objects.requireNonNullElse(cuts.floor(durable), 0L);
-    if (cuts.higher(durable) instanceof Long next && stalls.equals(Set.of(next))) {
-      return new TileHold(tile.id(), trim, TileHold.Cause.STALLED, saved, next);
+    if (isGone(tile) || isStillGone(tile)) {
+      return new TileHold(tile.id(), trim, TileHold.Cause.GONE, standing.savedCut, 0);
     }
-    TileHold.Cause cause =
-        isGone(tile) ? TileHold.Cause.GONE : thin ? TileHold.Cause.THIN : TileHold.Cause.MENDING;
-    return new TileHold(tile.id(), trim, cause, saved, 0);
+    if (standing.unsavedCut > 0 && (standing.allStalled || map.gaps().lacksReadings(tile.id()))) {
+      return new TileHold(
+          tile.id(), trim, TileHold.Cause.STALLED, standing.savedCut, standing.unsavedCut);
+    }
+    TileHold.Cause cause = thin ? TileHold.Cause.THIN : TileHold.Cause.MENDING;
+    return new TileHold(tile.id(), trim, cause, standing.savedCut, 0);
+  }
+
+  /** Whether it was found to be gone, and no holder has shown a copy since. */
+  boolean isStillGone(Tile tile) {
+    return map.gaps().isGone(tile.id()) && copiesOf(tile).isEmpty();
+  }
+
+  /** Whether each holder has itself shown that it lacks the tile's readings, or is given up. */
+  boolean isSurelyLost(Tile tile) {
+    Standing standing = standingOf(tile);
+    return isGone(tile)
+        || (standing.unsavedCut > 0
+            && standing.allStalled
+            && tile.holders().stream()
+                .allMatch(node -> heartbeats.holds(node, tile) || hasNoCopy(node, tile)));
+  }
+
+  /** Whether it is gone, or needs a missing chunk that no holder has shown itself to be past. */
+  boolean mayBeLost(Tile tile) {
+    return isGone(tile)
+        || (lastNeed(tile) > 0
+            && standingOf(tile).unsavedCut > 0
+            && tile.holders().stream().noneMatch(node -> heartbeats.hasAll(node, tile)));
+  }
+
+  private Standing standingOf(Tile tile) {
+    NavigableSet<Long> cuts = needs.getOrDefault(tile.id(), Collections.emptyNavigableSet());
+    List<Holdings> copies = copiesOf(tile);
+    long durable = copies.stream().mapToLong(one -> one.durableThrough(tile.id())).max().orElse(0);
+    long unsaved = Objects.requireNonNullElse(cuts.higher(durable), 0L);
+    return new Standing(
+        Objects.requireNonNullElse(cuts.floor(durable), 0L),
+        unsaved,
+        copies.stream().allMatch(one -> one.stalledAt(tile.id()) == unsaved));
+  }
+
+  private List<Holdings> copiesOf(Tile tile) {
+    return tile.holders().stream()
+        .filter(node -> heartbeats.holds(node, tile))
+        .map(node -> Objects.requireNonNull(heartbeats.last(node)).holdings())
+        .toList();
   }
 }

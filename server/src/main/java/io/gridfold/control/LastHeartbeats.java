@@ -3,6 +3,7 @@ package io.gridfold.control;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Gaps;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
 import io.gridfold.tile.Holdings;
@@ -209,11 +210,23 @@ final class LastHeartbeats {
     return holds(node, tile) && !known(node).behind.contains(tile.id());
   }
 
+  /** Whether it also has every write. A copy that lacks one serves, if no node can do better. */
+  boolean hasAll(NodeId node, Tile tile) {
+    Gaps gaps = context.map().gaps();
+    return serves(node, tile)
+        && !gaps.lacksReadings(tile.id())
+        && lately(node, gaps.changedAt()) instanceof Holdings all
+        && all.stalledAt(tile.id()) == 0;
+  }
+
   /**
-   * Whether these nodes have all read their copies through for the present move, so that another
-   * may be dropped. Those that have not are asked to.
+   * Whether these nodes have every write, and have read their copies through for the present move,
+   * so that another may be dropped. Those that have not read them are asked to.
    */
   boolean verify(List<NodeId> staying, Tile tile) {
+    if (!staying.stream().allMatch(node -> hasAll(node, tile))) {
+      return false;
+    }
     var unsure =
         staying.stream()
             .filter(node -> !holds(node, tile) || !known(node).verified.contains(tile.id()))
@@ -226,6 +239,13 @@ final class LastHeartbeats {
   /** Whether the node has said, in this term and since its start, that it lacks the tile. */
   boolean lacks(NodeId node, Tile tile) {
     return last(node) != null && known(node).lacking.contains(tile.id());
+  }
+
+  /** Whether it lacks the tile, and has tried its own files. */
+  boolean hasFoundNoCopy(NodeId node, Tile tile) {
+    return lacks(node, tile)
+        && last(node) instanceof Heartbeat beat
+        && !beat.holdings().untried().contains(tile.id());
   }
 
   /** Whether it lacks the tile, and is getting no bytes of it. */

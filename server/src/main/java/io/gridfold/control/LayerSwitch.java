@@ -57,7 +57,7 @@ final class LayerSwitch implements Policy {
       boolean overdue = ageNanos > context.tuning().retileNanos();
       if (!tiles.stream().allMatch(tile -> hasMajority(tile, draft.map::isUp))) {
         tiles.forEach(tile -> draft.removedTiles.add(tile.id()));
-      } else if (tiles.stream().allMatch(tile -> isReady(tile, overdue))) {
+      } else if (tiles.stream().allMatch(tile -> isReady(tile, overdue)) && lackNoChunk(tiles)) {
         takeOver(draft, tiles);
       } else if (ageNanos > deadlineNanos) {
         LOG.warn(
@@ -76,6 +76,21 @@ final class LayerSwitch implements Policy {
         && (overdue
             || tile.replicas().stream()
                 .allMatch(node -> !context.map().isUp(node) || heartbeats.serves(node, tile)));
+  }
+
+  /**
+   * The tiles that these replace may have the only rows of a missing chunk, and would drop them.
+   */
+  private boolean lackNoChunk(List<Tile> planned) {
+    var finder = new GapFinder(context, heartbeats);
+    return planned.stream()
+        .allMatch(tile ->
+            hasMajority(
+                tile,
+                node ->
+                    heartbeats.holds(node, tile)
+                        && heartbeats.last(node) instanceof Heartbeat beat
+                        && beat.holdings().durableThrough(tile.id()) >= finder.lastNeed(tile)));
   }
 
   private boolean hasMajority(Tile tile, Predicate<NodeId> test) {

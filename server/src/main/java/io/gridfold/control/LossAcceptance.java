@@ -16,18 +16,22 @@ record LossAcceptance(Context context, LastHeartbeats heartbeats) {
   private static final Logger LOG = LoggerFactory.getLogger(LossAcceptance.class);
 
   /**
-   * Whether the running holders, knowing the ledger's gaps, still show just those. A stalled one
-   * then takes no more of the missing chunks, so its files stay good for going on without them.
+   * Whether the running holders, knowing the ledger's gaps, still show just those, and no other
+   * tile is about to join them. A stalled one then takes no more of the missing chunks, so its
+   * files stay good for going on without them.
    */
   boolean isCertain() {
     Gaps gaps = context.map().gaps();
     var finder = new GapFinder(context, heartbeats);
     return finder.missing.equals(gaps.missing())
-        && new Losses(context.view())
-            .tiles().stream()
-                .allMatch(tile ->
-                    finder.isHeard(tile, gaps.changedAt())
-                        && finder.judge(tile, false).equals(gaps.hold(tile.id())));
+        && context.map().tiles().stream()
+            .filter(tile -> !tile.isPlanned())
+            .allMatch(tile ->
+                gaps.lacksReadings(tile.id())
+                    ? finder.isHeard(tile, gaps.changedAt())
+                        && finder.isSurelyLost(tile)
+                        && finder.judge(tile, false).equals(gaps.hold(tile.id()))
+                    : !finder.mayBeLost(tile));
   }
 
   void accept(Draft draft, Placement placement) {

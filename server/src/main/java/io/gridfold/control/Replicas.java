@@ -7,6 +7,7 @@ import io.gridfold.control.Placement.Measure;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Gaps;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
@@ -113,7 +114,8 @@ final class Replicas implements Policy {
         return;
       }
     }
-    if (staying.size() < plan.copies && reboots.mayWait(tile, staying)) {
+    if (plan.draft.gaps.isGone(tile.id())
+        || (staying.size() < plan.copies && reboots.mayWait(tile, staying))) {
       return;
     }
     int wanted = wanted(plan, tile, staying.size());
@@ -183,13 +185,23 @@ final class Replicas implements Policy {
     return tile.incoming().stream().filter(node -> !heartbeats.isStuck(node, tile)).toList();
   }
 
-  /** Puts the incoming replicas that have caught up into service, and drops those that failed. */
+  /**
+   * Puts the incoming replicas that have caught up into service. It drops those that have failed or
+   * have nothing to copy, unless they may have what no running replica has.
+   */
   private void admit(MovePlan plan, Tile tile) {
     var replicas = new ArrayList<>(tile.replicas());
     var incoming = new ArrayList<NodeId>();
+    Gaps gaps = plan.draft.gaps;
     for (NodeId node : tile.incoming()) {
       if (plan.placement.isFit(plan.placement.info(node))) {
-        (heartbeats.serves(node, tile) ? replicas : incoming).add(node);
+        if (!gaps.isGone(tile.id()) || !heartbeats.hasFoundNoCopy(node, tile)) {
+          (heartbeats.serves(node, tile) ? replicas : incoming).add(node);
+        }
+      } else if (!heartbeats.hasFoundNoCopy(node, tile)
+          && tile.replicas().stream().noneMatch(replica -> heartbeats.hasAll(replica, tile))) {
+        // As a replica it holds up no repair.
+        (gaps.lacksReadings(tile.id()) ? replicas : incoming).add(node);
       }
     }
     if (incoming.size() < tile.incoming().size()) {

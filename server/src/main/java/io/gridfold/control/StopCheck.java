@@ -87,7 +87,7 @@ final class StopCheck {
     var obstacles = new ArrayList<String>();
     Set<NodeId> onDuty = Membership.onDuty(map, List.of());
     for (NodeInfo node : others()) {
-      if (onDuty.contains(node.id())
+      if ((onDuty.contains(node.id()) || !node.draining())
           && node.health() != NodeInfo.Health.GIVEN_UP
           && obstacles.size() < NAMED_NODES
           && fault(node.id()) instanceof String fault) {

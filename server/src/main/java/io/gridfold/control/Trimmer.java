@@ -108,6 +108,7 @@ final class Trimmer implements Policy {
         Math.max(finder.lastNeed(tile), before != null && touched ? context.view().trim() : 0);
     if (!thin
         && !finder.isGone(tile)
+        && !finder.isStillGone(tile)
         && (neededCut == 0 || safeThrough(tile, patient) >= neededCut)) {
       return null;
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * This node as a replica of streams: it stores their chunks, fetches the committed ones that it
@@ -68,7 +69,9 @@ public final class IntakeReplica {
   }
 
   private void tidy() {
-    log.collect(this::isNeeded, whole && lacked().isEmpty());
+    log.collect(
+        this::isNeeded,
+        whole && checks.values().stream().allMatch(check -> check.lacked.isEmpty()));
     log.persistFound();
     log.scrub();
   }
@@ -78,12 +81,23 @@ public final class IntakeReplica {
     return whole;
   }
 
-  /** The chunks that the last check did not find. */
+  /**
+   * The chunks that the last check did not find, and those that the ledger calls missing and are
+   * not here either. So a stream that it has yet to check does not pass for whole.
+   */
   public List<ChunkRun> lacked() {
-    return checks.values().stream()
-        .flatMap(check -> check.lacked.stream())
-        .limit(REPORTED_RUNS)
+    return Stream.concat(
+            checks.values().stream().flatMap(check -> check.lacked.stream()).limit(REPORTED_RUNS),
+            context.map().gaps().missing().stream().flatMap(run -> lackedOf(run).stream()))
+        .distinct()
         .toList();
+  }
+
+  private List<ChunkRun> lackedOf(ChunkRun run) {
+    return ChunkRun.of(
+        run.stream(),
+        LongStream.range(run.from(), run.until())
+            .filter(index -> !log.has(new ChunkKey(run.stream(), index))));
   }
 
   public void onStore(NodeId writer, StoreChunk store) {

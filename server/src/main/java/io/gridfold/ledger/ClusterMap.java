@@ -69,6 +69,11 @@ public final class ClusterMap {
     return nodes.get(id);
   }
 
+  /** Whether the cluster is one node, which stops if it lacks readings, since none can go on. */
+  public boolean isLone() {
+    return nodes.size() == 1;
+  }
+
   /** Whether some nodes may well hold no live tile, and so be colder than the rest. */
   public boolean isLarge() {
     return nodes().size() > 12;

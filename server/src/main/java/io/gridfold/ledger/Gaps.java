@@ -48,6 +48,11 @@ public record Gaps(
     return hold(tile) instanceof TileHold hold && hold.lacksReadings();
   }
 
+  /** Whether no running node has any copy of the tile. */
+  public boolean isGone(int tile) {
+    return hold(tile) instanceof TileHold hold && hold.cause() == TileHold.Cause.GONE;
+  }
+
   /** The cut at which a tile takes the chunks of a cut: the same, or an acceptance's. */
   public long countsAt(int tile, long cut) {
     long at = cut;

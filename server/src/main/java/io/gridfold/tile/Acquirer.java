@@ -194,6 +194,10 @@ final class Acquirer {
                 succeed(opened, Objects.requireNonNull(opened.durable()).cut());
               }
             });
+      } else if (replica.damage != null
+          && replica.mapped == null
+          && context.map().gaps().lacksReadings(tile.id())) {
+        fail("its damaged files may hold readings that no other copy has");
       } else if (kindOf(replica) == Kind.EMPTY) {
         create(empty -> succeed(empty, tile.bornAt()));
       } else if ((tile.isPlanned() || replica.hasNoPeer())
@@ -202,6 +206,8 @@ final class Acquirer {
         fail("the disk is nearly full");
       } else if (tile.isPlanned()) {
         new HandOver(context, this).start(rowSource);
+      } else if (replica.hasNoPeer() && replica.mapped == null && !context.map().isLone()) {
+        fail("no other node has it");
       } else if (replica.hasNoPeer()) {
         new OnlyCopy(context, this).start();
       } else {
@@ -312,6 +318,7 @@ final class Acquirer {
       }
       end();
       replica.releaseMapped();
+      replica.damage = null;
       tiles.follow(replica, filled, cut, this::onDamage);
     }
 

@@ -9,8 +9,8 @@ import io.gridfold.store.Checkpoint;
 
 /**
  * Deals with a tile whose files are no good and that no other node holds. If they were deleted
- * under the running node, its mappings still show them, and they are written again. Otherwise the
- * node stops. Owned by the main loop.
+ * under the running node, its mappings still show them, and they are written again. Otherwise a
+ * lone node stops. Owned by the main loop.
  */
 final class OnlyCopy {
   private final Disk disk;

@@ -210,7 +210,7 @@ final class Puller {
     var chunks = wanted.stream().map(one -> one.chunk.key()).toList();
     var shapes = wanted.stream().flatMap(one -> one.shapes.stream()).distinct().toList();
     ChunkKey first = chunks.getFirst();
-    if (stream.replicas().equals(List.of(context.self()))
+    if (context.map().isLone()
         && !worker.holds(first)
         && first.index() >= context.cuts().progress(stream.id()).trimmed()) {
       throw new DataLossException(

@@ -65,6 +65,19 @@ class MayStopTest {
   }
 
   @Test
+  void norWhileANodeThatHoldsNothingIsDown() {
+    scene = new Scene(1, Scene.oneTile().with("giveUpNanos", 60 * SECONDS), 3);
+    Member asked = scene.nodes().getFirst();
+    scene.write(asked, scene.newReadings(20));
+    Member idle = scene.rig.cluster().join("m3", List.of(asked.host().id()));
+    scene.rig.health().await();
+    awaitLeave(asked, asked);
+    stop(idle);
+    assertSays(idle.name() + " does not answer", asked, asked);
+    awaitLeave(asked, asked);
+  }
+
+  @Test
   void norWhileAnotherLacksAChunkThatWasJustAcknowledged() {
     scene = new Scene(1, Scene.oneTile().with("checkpointNanos", 600 * SECONDS), 3);
     scene.write(scene.rig.anyNode(), scene.newReadings(1));

@@ -1,0 +1,219 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.LostReadings;
+import io.gridfold.api.Service;
+import io.gridfold.intake.IntakeMessage;
+import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.Losses;
+import io.gridfold.merge.MergeMessage;
+import io.gridfold.sim.client.Client;
+import io.gridfold.sim.cluster.Growing;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.SimDisk;
+import io.gridfold.tile.TileMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Until a loss is accepted, all of it is named, and no copy that may have the readings goes. */
+final class LastCopyTest {
+  private static final int DATASETS = 30;
+
+  private final List<Long> cutsWithNoLoss = new ArrayList<>();
+  private Scene scene;
+  private LedgerView ledger;
+  private Member first;
+  private Member second;
+  private Member third;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatWasGivenUpBringsBackAWriteThatOnlyItsTileHas(boolean drained) {
+    loseAWriteThatIsInATile();
+    if (drained) {
+      call(node -> Client.naming(node).drain(first.name()));
+    }
+    scene.world.runFor(30 * SECONDS);
+    assertTrue(scene.status().tiles().getFirst().replicas().contains(first.name()));
+
+    returnBoth();
+    if (drained) {
+      scene.rig.health().await(() -> scene.rig.health().shows(first, "drained"), "the drain waits");
+      scene.rig.cluster().remove(first);
+    }
+    scene.finish();
+  }
+
+  @Test
+  void damagedFilesThatMayHaveTheWriteStayUntilItsLossIsAccepted() {
+    loseAWriteThatIsInATile();
+    SimDisk disk = first.host().disk();
+    List<String> files = disk.paths().stream().filter(path -> path.matches("tiles/.*/.*")).toList();
+    disk.flipBit(files.stream().filter(path -> path.contains("manifest")).findAny().orElseThrow());
+    var removed = new ArrayList<String>();
+    disk.onRemoval(removed::add);
+    returnBoth();
+    scene.world.runFor(30 * SECONDS);
+    removed.retainAll(files);
+    assertEquals(List.of(), removed);
+
+    accept();
+    scene.rig.health().await();
+  }
+
+  @Test
+  void aLossStaysNamedWhileHoldersAreAddedAndRestart() {
+    startFive(Scene.oneTile().with("checkpointNanos", 600 * SECONDS));
+    scene.feed(first, SECONDS);
+    stop(third);
+    scene.write(first, scene.newReadings(7));
+    swapTwoForTheThird();
+    scene
+        .world
+        .network()
+        .setDelay((_, _, message) -> message instanceof MergeMessage.Slices ? 700 * MILLIS : 0);
+    scene.world.runFor(30 * SECONDS);
+    third.host().crash();
+    scene.world.runFor(30 * SECONDS);
+    assertEquals(List.of(), cutsWithNoLoss);
+    accept();
+  }
+
+  @Test
+  void soDoesThatOfAWholeTile() {
+    startFive(Scene.oneTile());
+    scene.awaitTrim();
+    stop(third);
+    third.host().disk().paths().stream()
+        .filter(path -> path.matches("tiles/.*/.*"))
+        .forEach(third.host().disk()::loseFile);
+    swapTwoForTheThird();
+    for (int i = 0; i < 20; i++) {
+      third.host().crash();
+      scene.world.runFor(2 * SECONDS);
+    }
+    assertEquals(List.of(), cutsWithNoLoss);
+    accept();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void aLossAmidAGrowthIsNamedWhole(boolean trimmed, boolean returnsEmpty) {
+    scene = new Scene(1, Scene.oneTile().with("checkpointNanos", (trimmed ? 1 : 600) * SECONDS), 1);
+    first = scene.nodes().getFirst();
+    for (int i = 0; i < DATASETS; i++) {
+      var batch = scene.rig.history().dataset("d" + i).newBatch(scene.newReadings(3));
+      scene.rig.insist("a write", outcome -> scene.rig.client().write(first, batch, outcome));
+    }
+    if (trimmed) {
+      scene.awaitTrim();
+    }
+    scene.swallow((to, message) ->
+        !to.equals(first.host())
+            && (message instanceof TileMessage.FileBytes
+                || message instanceof IntakeMessage.FetchedChunks
+                || message instanceof MergeMessage.Slices));
+    third = new Growing(scene.rig.cluster(), scene.rig.health()).joiners().getLast();
+    first.host().crash();
+    scene
+        .rig
+        .health()
+        .await(() -> scene.rig.health().inLedger("member").size() == 2, "the ledger stays small");
+    stop(first);
+    first.host().disk().wipe();
+    scene.world.runFor(SECONDS);
+    scene.swallow((_, _) -> false);
+    if (returnsEmpty) {
+      scene.rig.cluster().release(first);
+    }
+    scene.world.runFor(20 * SECONDS);
+
+    assertEquals(DATASETS, call(Service::loss).parts().size());
+    accept();
+  }
+
+  /** The first three hold the tile and the streams. */
+  private void startFive(Settings settings) {
+    scene = new Scene(1, settings.with("giveUpNanos", 15 * SECONDS), 3);
+    first = scene.nodes().get(0);
+    second = scene.nodes().get(1);
+    third = scene.nodes().get(2);
+    scene.write(first, scene.newReadings(20));
+    scene
+        .rig
+        .cluster()
+        .watch(
+            new Member.Watcher() {
+              @Override
+              public void onLedger(LedgerView view) {
+                if (ledger == null || view.cut() >= ledger.cut()) {
+                  ledger = view;
+                  if (new Losses(view).tiles().isEmpty()) {
+                    cutsWithNoLoss.add(view.cut());
+                  }
+                }
+              }
+            });
+    scene.rig.cluster().join("m3", List.of(first.host().id(), third.host().id()));
+    scene.rig.cluster().join("m4", List.of(first.host().id(), third.host().id()));
+    scene.rig.health().await();
+  }
+
+  private void loseAWriteThatIsInATile() {
+    startFive(Scene.oneTile());
+    scene.awaitTrim();
+    stop(third);
+    scene.write(first, scene.newReadings(7));
+    scene.world.runFor(2 * SECONDS);
+    swapTwoForTheThird();
+    second.host().disk().wipe();
+    SimDisk disk = first.host().disk();
+    disk.paths().stream().filter(path -> path.matches("intake/.*log")).forEach(disk::loseFile);
+  }
+
+  private void swapTwoForTheThird() {
+    stop(first);
+    stop(second);
+    scene.rig.cluster().release(third);
+    scene.rig.health().await(() -> !new Losses(ledger).tiles().isEmpty(), "no loss shows");
+    cutsWithNoLoss.clear();
+  }
+
+  private void returnBoth() {
+    scene.rig.cluster().release(first);
+    scene.rig.cluster().release(second);
+  }
+
+  private void stop(Member node) {
+    scene.rig.cluster().holdDown(node);
+    node.host().crash();
+  }
+
+  /** Accepts once, after which everything must be answered. */
+  private void accept() {
+    LostReadings loss = call(Service::loss);
+    assertFalse(loss.parts().isEmpty());
+    call(node -> Client.naming(node).acceptLoss(loss.id()));
+    scene.world.runFor(20 * SECONDS);
+    assertEquals(List.of(), call(Service::loss).parts());
+    scene.export(third);
+  }
+
+  private <T> T call(Function<Service, CompletableFuture<T>> request) {
+    CompletableFuture<T> reply = request.apply(third.service().orElseThrow());
+    assertTrue(scene.world.runUntil(reply::isDone, 5 * SECONDS));
+    return reply.join();
+  }
+}
