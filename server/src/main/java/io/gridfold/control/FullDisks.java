@@ -8,10 +8,13 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.Voters;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the tiles that are being written off disks that are nearly full. Where one has nowhere to
@@ -55,7 +58,7 @@ final class FullDisks {
       }
       // Any other plan's tiles move once they serve.
       if (!stuck.isEmpty() && !tile.isPlanned()) {
-        move(tile, stuck.getFirst(), placement);
+        move(tile, stuck, placement);
       }
       if (!stuck.isEmpty() && !canDoWithoutFull(tile.replicas())) {
         needed.addAll(stuck);
@@ -76,7 +79,7 @@ final class FullDisks {
   }
 
   private boolean canDoWithoutFull(List<NodeId> replicas) {
-    var roomy = replicas.stream().filter(node -> !full.contains(node)).toList();
+    List<NodeId> roomy = withRoom(replicas);
     return draft.map.isMajority(roomy, replicas) && draft.map.isSpread(roomy);
   }
 
@@ -91,29 +94,50 @@ final class FullDisks {
     return replicas.isEmpty() ? draft.map.header().voters().current() : replicas;
   }
 
-  /** Takes the next step of a move, if there is one to take. */
-  private void move(Tile tile, NodeId from, Placement placement) {
+  /**
+   * Takes the next step of a move, if there is one to take. A full node stores no new reading, so
+   * its zone is no reason to stay.
+   */
+  private void move(Tile tile, List<NodeId> stuck, Placement placement) {
     if (!tile.incoming().isEmpty()) {
       return;
     }
-    List<NodeId> rest = without(tile.replicas(), from);
-    int spread = placement.spread(tile.replicas());
-    if (rest.size() >= Placement.COPIES && placement.spread(rest) >= spread) {
-      if (rest.stream().allMatch(node -> heartbeats.serves(node, tile))
-          && heartbeats.verify(rest, tile)) {
+    List<NodeId> roomy = withRoom(tile.replicas());
+    int machines = Math.min(placement.machines(tile.replicas()), Placement.COPIES);
+    if (roomy.size() < Placement.COPIES
+        && destination(tile, roomy, placement) instanceof NodeId to
+        && placement.machines(with(roomy, to))
+            >= Math.min(machines, placement.machines(roomy) + 1)) {
+      draft.place(tile, tile.replicas(), List.of(to));
+      placement.addIncoming(to, tile);
+      return;
+    }
+    for (NodeId from : stuck) {
+      List<NodeId> rest = without(tile.replicas(), from);
+      var serving = rest.stream().filter(node -> heartbeats.serves(node, tile)).toList();
+      if (serving.size() >= Placement.COPIES
+          && placement.machines(serving) >= machines
+          && heartbeats.verify(serving, tile)) {
         draft.place(tile, rest, List.of());
+        return;
       }
-      return;
     }
-    NodeId to =
-        placement.next(
-            rest,
-            node -> placement.hasRoomFor(node, tile, Placement.RESERVES_AFTER_MOVE),
-            Placement.Measure.HEAT);
-    if (to == null || placement.spread(with(rest, to)) < spread) {
-      return;
-    }
-    draft.place(tile, tile.replicas(), List.of(to));
-    placement.addIncoming(to, tile);
+  }
+
+  /** A node with little room is better than none. */
+  private static @Nullable NodeId destination(Tile tile, List<NodeId> beside, Placement placement) {
+    return Stream.of(Placement.RESERVES_AFTER_MOVE, Placement.RESERVES_AFTER_REPAIR)
+        .flatMap(reserves ->
+            Stream.ofNullable(
+                placement.next(
+                    beside,
+                    node -> placement.hasRoomFor(node, tile, reserves),
+                    Placement.Measure.HEAT)))
+        .max(Comparator.comparingInt(node -> placement.machines(with(beside, node))))
+        .orElse(null);
+  }
+
+  private List<NodeId> withRoom(List<NodeId> nodes) {
+    return nodes.stream().filter(node -> !full.contains(node)).toList();
   }
 }

@@ -1,7 +1,9 @@
 package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.StreamInfo;
 import java.util.ArrayList;
@@ -66,20 +68,25 @@ final class Prefixes implements Policy {
   }
 
   /**
-   * Given three zones, a stream has a replica in each, even one that is down or full for now. Any
-   * two copies that acknowledge a write then outlive the loss of a zone.
+   * Given three zones, a stream has a replica in each, even one that is down for now. Any two
+   * copies that acknowledge a write then outlive the loss of a zone. A full zone may stay so, and
+   * is left out: see {@link ClusterMap#outlivesAZone}.
    */
-  private static List<NodeId> replicasFor(NodeId writer, Placement placement) {
+  private List<NodeId> replicasFor(NodeId writer, Placement placement) {
     List<NodeId> best = placement.fill(List.of(writer), Placement.Measure.STREAMS);
     if (best.size() < Placement.COPIES || zones(best, placement).size() != 2) {
       return best;
     }
     List<NodeId> two = best.subList(0, 2);
     Set<String> taken = zones(two, placement);
+    boolean skipsFull = context.map().has(Feature.STREAMS_IN_TWO_ZONES);
     NodeId third =
         placement.best(
             two,
-            node -> !node.isLeaving() && !taken.contains(node.zone()),
+            node ->
+                !node.isLeaving()
+                    && !taken.contains(node.zone())
+                    && !(skipsFull && heartbeats.isFull(node.id())),
             Placement.Measure.STREAMS);
     return third == null ? best : NodeLists.with(two, third);
   }
@@ -92,7 +99,7 @@ final class Prefixes implements Policy {
         .collect(Collectors.toSet());
   }
 
-  private static boolean isSound(StreamInfo stream, Placement placement) {
+  private boolean isSound(StreamInfo stream, Placement placement) {
     List<NodeId> fresh = replicasFor(stream.writer(), placement);
     return placement.isFit(placement.info(stream.writer()))
         && placement.quality(stream.replicas()) >= placement.quality(fresh)

@@ -269,14 +269,22 @@ final class Replicas implements Policy {
     return rowsPerSecond * context.tuning().rowWeight() / USUAL_ROWS_PER_SECOND;
   }
 
+  /** A replica that has no room for its rows is not kept for its zone. */
   private void dropWorst(MovePlan plan, Tile tile) {
     Measure measure = plan.measure(tile);
+    boolean written =
+        context.cuts().lastTouch(tile.id()) > plan.draft.trim
+            || tile.box().untilMillis() == Box.FOREVER;
     NodeId worst =
         Collections.max(
             tile.replicas(),
             Comparator.comparing((NodeId node) -> plan.placement.info(node).isLeaving())
+                .thenComparingInt(node ->
+                    Math.min(
+                        plan.placement.machines(without(tile.replicas(), node)), Placement.COPIES))
+                .thenComparing(
+                    node -> isStranded(plan, node, tile) || (written && heartbeats.isFull(node)))
                 .thenComparingInt(node -> plan.placement.spread(without(tile.replicas(), node)))
-                .thenComparing(node -> isStranded(plan, node, tile))
                 .thenComparing(node -> !plan.placement.isFit(plan.placement.info(node)))
                 .thenComparingDouble(node -> plan.placement.load(node, measure)));
     List<NodeId> rest = without(tile.replicas(), worst);

@@ -178,7 +178,8 @@ final class StreamWriter {
             .filter(chunk.synced::contains)
             .toList();
     return copies.size() >= Voters.majority(stream.replicas().size())
-        && context.map().isSpread(copies);
+        && context.map().isSpread(copies)
+        && context.map().outlivesAZone(copies, stream);
   }
 
   /** Tells the leader of the durable chunks that it has not been told of, or of all of them. */

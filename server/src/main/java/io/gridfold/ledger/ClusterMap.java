@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class ClusterMap {
   private long nodesChangedAt;
   private long tilesChangedAt;
   private boolean onThreeMachines;
+  private boolean inThreeZones;
 
   ClusterMap(TileTable.Image settled) {
     tiles = new TileTable(settled);
@@ -92,6 +94,17 @@ public final class ClusterMap {
     return !onThreeMachines || machinesOf(holders) > 1;
   }
 
+  /**
+   * Whether copies on these of a stream's replicas outlive the loss of any one zone. Any will do
+   * without three zones, or if its first two replicas share one, which means that no other had
+   * room.
+   */
+  public boolean outlivesAZone(Collection<NodeId> holders, StreamInfo stream) {
+    return !inThreeZones
+        || span(holders, NodeInfo::zone) > 1
+        || span(stream.replicas().stream().limit(2).toList(), NodeInfo::zone) < 2;
+  }
+
   /** Whether one of two nodes can be expected to be sound while the other is at fault. */
   public boolean failApart(NodeId one, NodeId other) {
     return !one.equals(other) && isSpread(List.of(one, other));
@@ -129,13 +142,12 @@ public final class ClusterMap {
   }
 
   private int machinesOf(Collection<NodeId> holders) {
+    return span(holders, NodeInfo::machine);
+  }
+
+  private int span(Collection<NodeId> holders, Function<NodeInfo, String> place) {
     return (int)
-        holders.stream()
-            .map(nodes::get)
-            .filter(Objects::nonNull)
-            .map(NodeInfo::machine)
-            .distinct()
-            .count();
+        holders.stream().map(nodes::get).filter(Objects::nonNull).map(place).distinct().count();
   }
 
   /**
@@ -242,6 +254,13 @@ public final class ClusterMap {
       nodesChangedAt = changedAt;
       change.nodes().forEach(node -> nodes.put(node.id(), node));
       change.removedNodes().forEach(nodes::remove);
+      inThreeZones =
+          nodes.values().stream()
+                  .filter(node -> !node.isLeaving())
+                  .map(NodeInfo::zone)
+                  .distinct()
+                  .count()
+              >= 3;
       onThreeMachines = machines(nodes().stream().filter(node -> !node.draining())) == 3;
     }
     change.streams().forEach(stream -> streams.put(stream.id(), stream));

@@ -14,6 +14,12 @@ public enum Feature {
   /** A tile's old hours are rewritten in segments of format 4. */
   REGROUPED_HOURS(1),
 
+  /** After an accepted loss, a tile takes the other chunks in the order of their cuts. */
+  ORDERED_ACCEPTANCES(2),
+
+  /** A stream may leave a full zone out, since its writer counts the zones of the copies. */
+  STREAMS_IN_TWO_ZONES(2),
+
   /** A replica may say that a read has failed on a fault in the program. */
   FAILED_READS(2);
 

@@ -8,17 +8,22 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.StreamInfo;
+import io.gridfold.ledger.Tile;
 import io.gridfold.sim.check.Attempt;
 import io.gridfold.sim.check.Batch;
+import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;
+import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +51,59 @@ class TwoFullDisksTest {
     assertTakesWrites(replicas.getLast());
     scene.nodes().forEach(node -> node.host().disk().makeRoom());
     scene.finish();
+  }
+
+  /** Each letter is a machine, and names its zone. Capitals fill, and hold the tile if they can. */
+  @ParameterizedTest
+  @ValueSource(strings = {"Abcbc", "ABcbc", "aBCab", "aBCaa"})
+  void aFullNodeIsNotKeptForItsZone(String zones) {
+    scene = new Scene(Rig.start(new World(1), SETTINGS, 3, 3, machine -> zoneOf(zones, machine)));
+    Member first = scene.nodes().getFirst();
+    scene.write(first, scene.newReadings(20));
+    scene.rig.cluster().join("m3", List.of(first.host().id()));
+    Member gateway = scene.rig.cluster().join("m4", List.of(first.host().id()));
+    LedgerView ledger = watchLedger();
+    List<Host> full =
+        scene.nodes().stream()
+            .filter(node -> Character.isUpperCase(zones.charAt(scene.nodes().indexOf(node))))
+            .map(Member::host)
+            .toList();
+    full.forEach(host -> host.disk().fill(RESERVE_BYTES / 2));
+    scene.feed(gateway, 15 * SECONDS);
+    assertTakesWrites(gateway);
+    Stream.concat(
+            ledger.map().tiles().stream().map(Tile::replicas),
+            ledger.map().openStreams().map(StreamInfo::replicas))
+        .forEach(nodes -> {
+          assertEquals(3, nodes.size());
+          assertTrue(full.stream().map(Host::id).noneMatch(nodes::contains), nodes::toString);
+        });
+    full.forEach(host -> host.disk().makeRoom());
+    scene.rig.health().await(() -> !scene.rig.health().warns("share a zone"), "zones stay shared");
+    scene.finish();
+  }
+
+  @Test
+  void besideAFullZoneNoWriteIsAcknowledgedWithinOne() {
+    scene = new Scene(Rig.start(new World(1), SETTINGS, 4, 4, machine -> zoneOf("abcc", machine)));
+    Member gateway = scene.nodes().getLast();
+    scene.nodes().getFirst().host().disk().fill(RESERVE_BYTES / 2);
+    scene.feed(gateway, 5 * SECONDS);
+    assertTakesWrites(gateway);
+    scene.nodes().get(1).host().setSyncNanos(SECONDS);
+    var outcomes = new ArrayList<Boolean>();
+    for (int i = 0; i < 10; i++) {
+      scene
+          .rig
+          .client()
+          .write(gateway, scene.dataset.newBatch(scene.newReadings(1)), outcomes::add);
+      scene.world.runFor(40 * MILLIS);
+    }
+    assertFalse(outcomes.contains(true));
+  }
+
+  private static String zoneOf(String zones, String machine) {
+    return "" + Character.toLowerCase(zones.charAt(Integer.parseInt(machine.substring(1))));
   }
 
   @Test
