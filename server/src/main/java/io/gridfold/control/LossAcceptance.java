@@ -1,6 +1,7 @@
 package io.gridfold.control;
 
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.Gaps;
 import io.gridfold.ledger.Losses;
 import io.gridfold.ledger.Tile;
@@ -71,7 +72,9 @@ record LossAcceptance(Context context, LastHeartbeats heartbeats) {
                     : hold)
             .toList();
     var accepted = new ArrayList<>(gaps.accepted());
-    accepted.add(new Gaps.Acceptance(draft.cut, gaps.missing(), stalled));
+    accepted.add(
+        new Gaps.Acceptance(
+            draft.cut, gaps.missing(), stalled, draft.map.has(Feature.ORDERED_ACCEPTANCES)));
     draft.gaps = new Gaps(draft.cut, gaps.missing(), holds, accepted);
   }
 }

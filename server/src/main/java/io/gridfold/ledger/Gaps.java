@@ -1,9 +1,11 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +28,15 @@ public record Gaps(
    * From its cut on, these stalled tiles do without these chunks. All their other chunks since the
    * stall count at that one cut. So a copy that stands at a cut in between was made before the
    * acceptance, and may have the lost rows.
+   *
+   * @param inOrder whether the earlier of those chunks' cuts still decides a reading's tags. If
+   *     not, the lowest tags of all win, as they did before {@link Feature#ORDERED_ACCEPTANCES}
    */
   public record Acceptance(
       @JsonProperty("cut") long cut,
       @JsonProperty("chunks") List<ChunkRun> chunks,
-      @JsonProperty("tiles") List<TileHold> tiles) {
+      @JsonProperty("tiles") List<TileHold> tiles,
+      @JsonProperty("inOrder") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inOrder) {
 
     private boolean covers(int tile, long earlierCut) {
       return earlierCut < cut
@@ -55,9 +61,18 @@ public record Gaps(
 
   /** The cut at which a tile takes the chunks of a cut: the same, or an acceptance's. */
   public long countsAt(int tile, long cut) {
+    return movedBy(_ -> true, tile, cut);
+  }
+
+  /** Is the same for the cuts among whose equal rows the lowest tags win. */
+  public long comparedAt(int tile, long cut) {
+    return movedBy(acceptance -> !acceptance.inOrder, tile, cut);
+  }
+
+  private long movedBy(Predicate<Acceptance> chosen, int tile, long cut) {
     long at = cut;
     for (Acceptance acceptance : accepted) {
-      at = acceptance.covers(tile, at) ? acceptance.cut : at;
+      at = chosen.test(acceptance) && acceptance.covers(tile, at) ? acceptance.cut : at;
     }
     return at;
   }

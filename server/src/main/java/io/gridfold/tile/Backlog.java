@@ -20,12 +20,17 @@ final class Backlog {
   /** A chunk of a cut that touches the tile. */
   static final class Need {
     final long cut;
+
+    /** The rows of the chunks that share this are compared. It differs only after a loss. */
+    final long comparedAt;
+
     final ChunkRef chunk;
     final long seenAtNanos;
     @Nullable Slice slice;
 
-    Need(long cut, ChunkRef chunk, long seenAtNanos) {
+    Need(long cut, long comparedAt, ChunkRef chunk, long seenAtNanos) {
       this.cut = cut;
+      this.comparedAt = comparedAt;
       this.chunk = chunk;
       this.seenAtNanos = seenAtNanos;
     }
@@ -46,6 +51,9 @@ final class Backlog {
 
   private record Early(Slice slice, long atNanos) {}
 
+  /** A cut of which further chunks will be added, or 0. */
+  long unfinishedCut;
+
   private final LinkedHashMap<ChunkKey, Need> needs = new LinkedHashMap<>();
   private final LinkedHashMap<ChunkKey, Early> early = new LinkedHashMap<>();
   private long heldBytes;
@@ -57,8 +65,8 @@ final class Backlog {
     return slices.stream().mapToLong(Slice::bytes).sum();
   }
 
-  void add(long cut, ChunkRef chunk, long nowNanos) {
-    var need = new Need(cut, chunk, nowNanos);
+  void add(long cut, long comparedAt, ChunkRef chunk, long nowNanos) {
+    var need = new Need(cut, comparedAt, chunk, nowNanos);
     Early pushed = early.remove(chunk.key());
     need.slice = pushed == null ? null : pushed.slice;
     needs.put(chunk.key(), need);
@@ -142,8 +150,8 @@ final class Backlog {
 
   /**
    * Removes the first cuts that have all their slices, up to about {@code maxBytes}. A cut of more
-   * than {@code pieceBytes} comes in pieces of about that size, as its slices arrive. If all its
-   * rows must be compared, it waits for all of them.
+   * than {@code pieceBytes} comes in pieces of about that size, as its slices arrive. Rows that
+   * must be compared wait for each other.
    */
   List<Step> take(long maxBytes, long pieceBytes, boolean compared) {
     var steps = new ArrayList<Step>();
@@ -159,12 +167,12 @@ final class Backlog {
 
   /** Whether {@link #take} would give anything. */
   boolean isReady(long pieceBytes, boolean compared) {
-    return !firstSlices(compared ? Long.MAX_VALUE : pieceBytes).isEmpty();
+    return !firstSlices(pieceBytes, compared).isEmpty();
   }
 
   private @Nullable Step takeFirst(long pieceBytes, boolean compared) {
     Need first = first();
-    List<Slice> slices = firstSlices(compared ? Long.MAX_VALUE : pieceBytes);
+    List<Slice> slices = firstSlices(pieceBytes, compared);
     if (first == null || slices.isEmpty()) {
       return null;
     }
@@ -184,20 +192,21 @@ final class Backlog {
         need.slice = partsOf(whole, taken.parts().size(), whole.parts().size());
       }
     }
-    boolean ends = !(first() instanceof Need next && next.cut == first.cut);
+    boolean ends =
+        first.cut != unfinishedCut && !(first() instanceof Need next && next.cut == first.cut);
     return new Step(first.cut, first.seenAtNanos, slices, ends, pieces - 1, pieces);
   }
 
   /** The first cut's slices, or their first parts up to about a size; none while one is lacking. */
-  private List<Slice> firstSlices(long pieceBytes) {
+  private List<Slice> firstSlices(long pieceBytes, boolean compared) {
     Need first = first();
     if (first == null || first.slice == null) {
       return List.of();
     }
     var slices = new ArrayList<Slice>();
-    long room = pieceBytes;
+    long room = compared ? Long.MAX_VALUE : pieceBytes;
     for (Need need : needs.values()) {
-      if (need.cut != first.cut || room <= 0) {
+      if (need.cut != first.cut || room <= 0 || (compared && need.comparedAt != first.comparedAt)) {
         break;
       }
       if (need.slice == null) {

@@ -85,6 +85,9 @@ final class Follower {
   /** The first cut that the backlog had no room for. It and later ones are read from the ledger. */
   private long unlistedCut = NONE;
 
+  /** See {@link Backlog.Need#comparedAt}, of the last chunk that was listed. */
+  private long listedAt;
+
   private long unlistedAtNanos;
   private long spareBytes;
   private long addingBytes;
@@ -127,8 +130,8 @@ final class Follower {
       cleanThrough = cut - 1;
       dirtySinceNanos = context.nowNanos();
     }
-    if (unlistedCut == NONE && countsAt != lastTouch && !host.backlogRoom.allowsMore(backlog)) {
-      unlistedCut = cut;
+    if (unlistedCut == NONE && !mayList(cut)) {
+      setUnlisted(cut);
       unlistedAtNanos = context.nowNanos();
     }
     lastTouch = countsAt;
@@ -137,9 +140,20 @@ final class Follower {
     }
   }
 
+  /** Chunks whose rows may be compared are listed together. */
+  private boolean mayList(long cut) {
+    return gaps.comparedAt(tile, cut) == listedAt || host.backlogRoom.allowsMore(backlog);
+  }
+
+  private void setUnlisted(long cut) {
+    unlistedCut = cut;
+    backlog.unfinishedCut = cut == NONE ? 0 : gaps.countsAt(tile, cut);
+  }
+
   private void list(long cut, ChunkRef chunk, long seenAtNanos) {
     int before = backlog.size();
-    backlog.add(gaps.countsAt(tile, cut), chunk, seenAtNanos);
+    listedAt = gaps.comparedAt(tile, cut);
+    backlog.add(gaps.countsAt(tile, cut), listedAt, chunk, seenAtNanos);
     if (gaps.forgoes(tile, cut, chunk.key())) {
       backlog.offer(new Slice(chunk.key(), tile, List.of()), true, seenAtNanos);
     }
@@ -153,21 +167,18 @@ final class Follower {
     if (unlistedCut == NONE || unlistedCut <= context.cuts().trimmedTouch(tile)) {
       return;
     }
-    long listedAt = 0;
     for (CutLog.Cut cut : context.cuts().after(unlistedCut - 1)) {
       if (cut.number() > lastTouch) {
         break;
       }
       var chunks = cut.chunks().stream().filter(chunk -> chunk.tiles().contains(tile)).toList();
-      long countsAt = chunks.isEmpty() ? listedAt : gaps.countsAt(tile, cut.number());
-      if (countsAt != listedAt && !host.backlogRoom.allowsMore(backlog)) {
-        unlistedCut = cut.number();
+      if (!chunks.isEmpty() && !mayList(cut.number())) {
+        setUnlisted(cut.number());
         return;
       }
-      listedAt = countsAt;
       chunks.forEach(chunk -> list(cut.number(), chunk, unlistedAtNanos));
     }
-    unlistedCut = NONE;
+    setUnlisted(NONE);
   }
 
   /** The first cut that it has yet to take from the buffer, if any. */

@@ -15,10 +15,10 @@ class BacklogTest {
 
   @Test
   void aCutWaitsForAllItsSlicesAndLaterCutsWaitForIt() {
-    backlog.add(5, chunk(1), 0);
-    backlog.add(5, chunk(2), 0);
-    backlog.add(5, chunk(3), 0);
-    backlog.add(6, chunk(4), 0);
+    backlog.add(5, 5, chunk(1), 0);
+    backlog.add(5, 5, chunk(2), 0);
+    backlog.add(5, 5, chunk(3), 0);
+    backlog.add(6, 6, chunk(4), 0);
 
     offer(1, 3, 4);
     assertEquals(List.of(), take(1_000));
@@ -28,9 +28,9 @@ class BacklogTest {
 
   @Test
   void aCutIsTakenWholeHoweverLittleRoomThereIs() {
-    backlog.add(5, chunk(1), 0);
-    backlog.add(5, chunk(2), 0);
-    backlog.add(6, chunk(3), 0);
+    backlog.add(5, 5, chunk(1), 0);
+    backlog.add(5, 5, chunk(2), 0);
+    backlog.add(6, 6, chunk(3), 0);
     offer(1, 2, 3);
 
     assertEquals(List.of("cut 5: [1, 2]"), take(1));
@@ -39,8 +39,8 @@ class BacklogTest {
 
   @Test
   void aLargeCutComesInPiecesAsItsSlicesArriveAndOnlyTheLastEndsIt() {
-    backlog.add(5, chunk(1), 0);
-    backlog.add(5, chunk(2), 0);
+    backlog.add(5, 5, chunk(1), 0);
+    backlog.add(5, 5, chunk(2), 0);
     backlog.offer(new Slice(chunk(1).key(), 1, Collections.nCopies(5, new byte[10])), true, 0);
 
     assertEquals(List.of("20 false", "20 false"), takePieces());
@@ -50,8 +50,32 @@ class BacklogTest {
     assertEquals(0, backlog.heldBytes());
   }
 
+  @Test
+  void taggedRowsWaitOnlyForThoseThatTheyAreComparedWith() {
+    backlog.add(9, 5, chunk(1), 0);
+    backlog.add(9, 5, chunk(2), 0);
+    backlog.add(9, 6, chunk(3), 0);
+    backlog.unfinishedCut = 9;
+    offer(1);
+    assertEquals(List.of(), takePieces(100, true));
+    offer(2);
+    assertEquals(List.of("20 false"), takePieces(100, true));
+    assertEquals(0, backlog.heldBytes());
+    offer(3);
+    assertEquals(List.of("10 false"), takePieces(100, true));
+
+    backlog.add(9, 7, chunk(4), 0);
+    backlog.unfinishedCut = 0;
+    offer(4);
+    assertEquals(List.of("10 true"), takePieces(100, true));
+  }
+
   private List<String> takePieces() {
-    return backlog.take(1_000, 20, false).stream()
+    return takePieces(20, false);
+  }
+
+  private List<String> takePieces(long pieceBytes, boolean compared) {
+    return backlog.take(1_000, pieceBytes, compared).stream()
         .map(step -> step.bytes() + " " + step.ends())
         .toList();
   }
@@ -61,7 +85,7 @@ class BacklogTest {
     offer(1, 2);
     assertEquals(List.of(), take(1_000));
 
-    backlog.add(5, chunk(2), 0);
+    backlog.add(5, 5, chunk(2), 0);
     assertEquals(List.of("cut 5: [2]"), take(1_000));
   }
 

@@ -6,12 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Export;
 import io.gridfold.api.LostReadings;
 import io.gridfold.api.Service;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.Losses;
 import io.gridfold.merge.MergeMessage;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
 import io.gridfold.sim.client.Client;
 import io.gridfold.sim.cluster.Growing;
 import io.gridfold.sim.cluster.Member;
@@ -19,9 +22,11 @@ import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.tile.TileMessage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -144,6 +149,41 @@ final class LastCopyTest {
     accept();
   }
 
+  /**
+   * If all were compared at once, they would have to be in memory, and the lowest tag would win.
+   */
+  @Test
+  void taggedWritesAfterALostOneAreTakenInTheirOrder() {
+    startFive(Scene.oneTile().with("checkpointNanos", 600 * SECONDS).with("memoryBytes", 1L << 17));
+    Tags tags = Tags.parse("heading");
+    call(node -> node.declare("d", tags));
+    scene.world.runFor(SECONDS);
+    stop(third);
+    Rows lost = scene.dataset.newBatch(scene.newReadings(7)).rows();
+    await(first.service().orElseThrow().write("d", tags, lost));
+    scene.world.runFor(3 * SECONDS);
+    Rows resent = scene.dataset.newBatch(scene.newReadings(1)).rows();
+    for (int angle = 300; angle > 0; angle--) {
+      char code = (char) tags.code(new int[] {angle});
+      await(
+          first.service().orElseThrow().write("d", tags, resent.withTags(new char[] {code, code})));
+    }
+    swapTwoForTheThird();
+    scene.world.runFor(20 * SECONDS);
+    long id = call(Service::loss).id();
+    call(node -> Client.naming(node).acceptLoss(id));
+    scene.world.runFor(20 * SECONDS);
+
+    var codes = new ArrayList<Integer>();
+    try (Export export = call(Service::exportAll)) {
+      for (var page = await(export.next()); page.isPresent(); page = await(export.next())) {
+        Rows rows = page.get().rows();
+        IntStream.range(0, rows.size()).map(rows::tag).filter(code -> code > 0).forEach(codes::add);
+      }
+    }
+    assertEquals(Collections.nCopies(2, tags.code(new int[] {300})), codes);
+  }
+
   /** The first three hold the tile and the streams. */
   private void startFive(Settings settings) {
     scene = new Scene(1, settings.with("giveUpNanos", 15 * SECONDS), 3);
@@ -212,7 +252,10 @@ final class LastCopyTest {
   }
 
   private <T> T call(Function<Service, CompletableFuture<T>> request) {
-    CompletableFuture<T> reply = request.apply(third.service().orElseThrow());
+    return await(request.apply(third.service().orElseThrow()));
+  }
+
+  private <T> T await(CompletableFuture<T> reply) {
     assertTrue(scene.world.runUntil(reply::isDone, 5 * SECONDS));
     return reply.join();
   }
