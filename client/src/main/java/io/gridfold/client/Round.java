@@ -199,7 +199,10 @@ final class Round {
     }
     transport.adminCut().learn(reply);
     int status = reply.statusCode();
-    if (AdminCut.isWantedBy(status) && ++outdated <= MAX_OUTDATED) {
+    // A read does not depend on the admin cut, so its 409 would only come again.
+    if (AdminCut.isWantedBy(status)
+        && !request.method().equals("GET")
+        && ++outdated <= MAX_OUTDATED) {
       // The caller still waits, so the request stands after that command too.
       attempts.hadNoEffect();
       untried.addFirst(attempt.node());

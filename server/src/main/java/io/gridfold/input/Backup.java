@@ -1,5 +1,7 @@
 package io.gridfold.input;
 
+import io.gridfold.ledger.Dataset;
+
 /**
  * The backup stream's format. After {@link #MAGIC} and a version byte come frames: one catalog, any
  * number of pages, and an end. A frame is a kind byte, a big-endian 32-bit length, that many bytes,
@@ -35,6 +37,9 @@ public final class Backup {
 
   static final int MAX_PAGE_ROWS = 65_536;
   static final int MAX_FRAME_BYTES = 8 << 20;
+
+  /** Has room for the most datasets, each with the longest name and tags. */
+  static final int MAX_CATALOG_BYTES = Dataset.MAX_COUNT * (32 << 10);
 
   private Backup() {}
 }

@@ -149,7 +149,8 @@ public final class BackupReader {
   private Frame frame() throws IOException {
     byte[] head = read(5);
     int length = ByteBuffer.wrap(head).getInt(1);
-    if (length < 0 || length > Backup.MAX_FRAME_BYTES) {
+    int mostBytes = head[0] == Backup.CATALOG ? Backup.MAX_CATALOG_BYTES : Backup.MAX_FRAME_BYTES;
+    if (length < 0 || length > mostBytes) {
       throw damaged("a frame claims " + length + " bytes");
     }
     byte[] body = read(length);

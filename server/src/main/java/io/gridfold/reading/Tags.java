@@ -176,8 +176,8 @@ public final class Tags {
   }
 
   /**
-   * Gives rows these codes in place of those of others, which these {@link #includes include}.
-   * Lists that even those cannot name become null.
+   * Gives rows these codes in place of those of others, leaving out what these lack. Lists that
+   * even those cannot name become null.
    */
   public Rows recoded(Rows rows, Tags others) {
     char[] codes = new char[Math.min(rows.size(), rows.tags().length)];
@@ -191,6 +191,9 @@ public final class Tags {
         Tag other = others.list.get(tag);
         int own = indexOf(other.key());
         int choice = others.choice(code, tag);
+        if (own < 0 || list.get(own).isAngle() != other.isAngle()) {
+          continue;
+        }
         choices[own] =
             other.isAngle() ? choice : 1 + list.get(own).names().indexOf(other.text(choice));
       }

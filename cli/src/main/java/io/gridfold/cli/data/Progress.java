@@ -23,6 +23,7 @@ public final class Progress implements AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final LongSupplier readings;
   private final DoubleSupplier share;
+  private volatile boolean paused;
 
   /**
    * Starts to show.
@@ -56,6 +57,14 @@ public final class Progress implements AutoCloseable {
         Locale.ROOT, "%s in %.1f s", count(readings.getAsLong(), "reading"), seconds());
   }
 
+  /** Shows nothing while the user is asked something. */
+  void pausedFor(Runnable question) {
+    paused = true;
+    System.err.print(CLEAR_LINE);
+    question.run();
+    paused = false;
+  }
+
   @Override
   public void close() {
     timer.close();
@@ -67,6 +76,9 @@ public final class Progress implements AutoCloseable {
   }
 
   private void draw() {
+    if (paused) {
+      return;
+    }
     long done = readings.getAsLong();
     String line = String.format(Locale.ROOT, "%,d readings, %,.0f/s", done, done / seconds());
     double part = Math.min(1, share.getAsDouble());

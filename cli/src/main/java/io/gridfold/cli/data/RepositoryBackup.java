@@ -1,14 +1,14 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.cli.repository.BackupRun;
-import io.gridfold.cli.repository.Manifest;
 import io.gridfold.cli.repository.Repository;
 import io.gridfold.cli.repository.StoreOptions;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import java.io.IOException;
-import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,8 +31,15 @@ final class RepositoryBackup {
   private @Nullable String keep;
 
   @Option(
+      names = "--purge",
+      paramLabel = "DATASET",
+      description = "Drop what --keep holds of a deleted dataset.")
+  private Set<String> purged = new TreeSet<>();
+
+  @Option(
       names = "--full",
-      description = "Fetch all that the cluster holds, as after damage to the repository.")
+      description =
+          "Check every object, give up the damaged ones, and fetch all that the cluster holds.")
   private boolean full;
 
   @Option(
@@ -64,30 +71,30 @@ final class RepositoryBackup {
               query -> client.download("/v1/backup?" + query),
               client.clusterId().orElseThrow(),
               Progress::say);
-      askBeforeShortening(run.base(), keepMillis);
       BackupRun.Outcome outcome;
       try (var progress = new Progress(run::fetchedRows, () -> Double.NaN)) {
-        outcome = run.run(parts, keepMillis, full);
+        outcome =
+            run.run(
+                new BackupRun.Order(parts, keepMillis, full, purged),
+                new BackupQuestions(
+                    warning -> progress.pausedFor(() -> confirmation.require(warning)),
+                    keepMillis));
         Progress.say(
-            "Backed up cut %d to %s: added %s for %s."
+            "Backed up cut %d to %s, as backup %d: added %s for %s."
                 .formatted(
                     outcome.manifest().cut(),
                     repository,
+                    outcome.manifest().number(),
                     Progress.count(outcome.addedBytes(), "byte"),
                     progress.summary()));
       } catch (IOException | GridfoldException e) {
         throw new IOException(
             e.getMessage() + "\nThis backup was not finished. The earlier ones are unharmed.", e);
       }
-      try {
-        run.cleanUp();
-      } catch (IOException e) {
-        Progress.say("Nothing more was deleted from the repository: " + e.getMessage());
-      }
-      outcome.missing().forEach(object -> Progress.say(object + ", is missing or cut short"));
-      if (!outcome.missing().isEmpty()) {
+      if (!outcome.manifest().damaged().isEmpty()) {
         throw new IOException(
-            "the repository has lost older readings. Back up with --full to replace those that the cluster still holds");
+            "this backup is not whole, since the cluster cannot replace the objects named above. No earlier backup was deleted."
+                + " Put them back, or back up with --full to give them up");
       }
     }
   }
@@ -98,21 +105,5 @@ final class RepositoryBackup {
     }
     Retention age = Retention.parse(keep);
     return age.isForever() ? Long.MAX_VALUE : age.millis();
-  }
-
-  private void askBeforeShortening(Manifest last, long keepMillis) {
-    List<String> shortened = last.shortenedBy(keepMillis);
-    if (!shortened.isEmpty()) {
-      confirmation.require(
-          "The repository keeps %s for %s. From now on that would be %s, and older readings would be deleted from it."
-              .formatted(
-                  String.join(", ", shortened),
-                  last.keepMillis() == Long.MAX_VALUE
-                      ? Retention.FOREVER
-                      : new Retention(last.keepMillis()),
-                  keep == null
-                      ? "their retention, since --keep is not given"
-                      : new Retention(keepMillis)));
-    }
   }
 }

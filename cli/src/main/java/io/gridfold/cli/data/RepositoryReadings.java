@@ -4,9 +4,9 @@ import io.gridfold.api.Service;
 import io.gridfold.cli.repository.DamagedObjectException;
 import io.gridfold.cli.repository.HourObject;
 import io.gridfold.cli.repository.Manifest;
-import io.gridfold.cli.repository.Moment;
 import io.gridfold.cli.repository.ObjectReader;
 import io.gridfold.cli.repository.Repository;
+import io.gridfold.cli.repository.SavedDataset;
 import io.gridfold.cli.repository.Series;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
@@ -21,11 +21,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * One manifest's objects, the newest hour first. One that is damaged is named, and holds up no
@@ -35,54 +36,109 @@ final class RepositoryReadings implements SavedReadings {
   /** Saying how far the data are whole waits for every write, so it is not done for each hour. */
   private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private record Item(String dataset, Tags tags, HourObject object) {}
+  private record Item(String dataset, Tags tags, SavedDataset.Item saved) {
+    HourObject object() {
+      return saved.object();
+    }
+  }
 
   private final Repository repository;
   private final Manifest manifest;
   private final RestoreChoice choice;
+  private final List<Series> chosen;
+  private final List<Service.DatasetInfo> datasets = new ArrayList<>();
   private final List<Item> items = new ArrayList<>();
   private final AtomicLong rowsRead = new AtomicLong();
   private volatile long rowsToRead;
   private int damaged;
 
-  RepositoryReadings(Repository repository, Manifest manifest, RestoreChoice choice) {
+  /** With no {@code ids}, a deleted dataset's series are loaded only into a copy for study. */
+  RepositoryReadings(
+      Repository repository, Manifest manifest, Set<String> ids, RestoreChoice choice) {
     this.repository = repository;
     this.manifest = manifest;
     this.choice = choice;
+    requireKnown(ids);
+    chosen =
+        manifest.series().stream()
+            .filter(one ->
+                ids.isEmpty() ? !one.deleted() || choice.copiesOne() : ids.contains(one.id()))
+            .toList();
+    if (ids.isEmpty()) {
+      manifest.series().stream()
+          .filter(one -> one.deleted() && choice.takes(one.name()))
+          .forEach(this::sayDeleted);
+    }
     TimeRange times = choice.times();
-    for (Series series : manifest.series().reversed()) {
-      Tags tags = Tags.parse(series.tags());
-      for (HourObject object : series.objects()) {
-        if (choice.takes(series.name())
-            && object.untilMillis() > times.fromMillis()
-            && object.startMillis() < times.toMillis()) {
-          items.add(new Item(choice.nameOf(series.name()), tags, object));
-        }
+    for (SavedDataset saved :
+        SavedDataset.allOf(
+            chosen,
+            object ->
+                object.untilMillis() > times.fromMillis()
+                    && object.startMillis() < times.toMillis())) {
+      Service.DatasetInfo info = saved.info();
+      datasets.add(info);
+      if (choice.takes(info.name())) {
+        saved
+            .items()
+            .forEach(item -> items.add(new Item(choice.nameOf(info.name()), info.tags(), item)));
+        saved.unfit().forEach(RepositoryReadings::sayUnfit);
       }
     }
-    items.sort(Comparator.comparingLong(item -> -item.object.hour()));
+    items.sort(Comparator.comparing(Item::saved, SavedDataset.ORDER));
+  }
+
+  private void requireKnown(Set<String> ids) {
+    if (!manifest.series().stream().map(Series::id).toList().containsAll(ids)) {
+      throw new IllegalArgumentException(
+          "--series must name some of the backup's, which are:"
+              + manifest.series().stream()
+                  .map(one ->
+                      "\n  %s: %s%s, with up to %s, as cluster %s had it at cut %d"
+                          .formatted(
+                              one.id(),
+                              one.deleted() ? "the deleted " : "",
+                              one.name(),
+                              Progress.count(one.mostRows(), "reading"),
+                              one.source().cluster(),
+                              one.source().at().cut()))
+                  .collect(Collectors.joining()));
+    }
+  }
+
+  private void sayDeleted(Series series) {
+    String others =
+        manifest.series().stream()
+            .filter(one -> !one.deleted() && one.name().equals(series.name()))
+            .map(Series::id)
+            .collect(Collectors.joining(","));
+    String fate =
+        !choice.copiesOne()
+            ? "They are left out. --series " + series.id() + " restores them."
+            : others.isEmpty()
+                ? "The copy gets them."
+                : "The copy gets them too, unless you give --series " + others + ".";
+    Progress.say(
+        "The backup has up to %s of a dataset %s that was deleted. %s"
+            .formatted(Progress.count(series.mostRows(), "reading"), series.name(), fate));
+  }
+
+  private static void sayUnfit(Series series) {
+    Progress.say(
+        ("Older readings of %s have tags that do not fit beside the newer ones, and get only those that do."
+                + " To have them with all their tags, restore with --series %s --as NAME.")
+            .formatted(series.name(), series.id()));
   }
 
   @Override
   public RestorePlan plan(Function<Service.Catalog, RestorePlan> planner) {
-    var datasets = new TreeMap<String, Service.DatasetInfo>();
-    for (Series series : manifest.series()) {
-      Tags tags = Tags.parse(series.tags());
-      if (choice.takes(series.name())
-          && datasets.get(series.name()) instanceof Service.DatasetInfo older) {
-        tags = tags.joinedWith(older.tags());
-      }
-      datasets.put(
-          series.name(), new Service.DatasetInfo(series.name(), series.retentionMillis(), 0, tags));
-    }
-    RestorePlan plan =
-        planner.apply(
-            choice.of(new Service.Catalog(manifest.cut(), List.copyOf(datasets.values()))));
+    RestorePlan plan = planner.apply(choice.of(new Service.Catalog(manifest.cut(), datasets)));
     items.forEach(
-        item -> plan.count(item.dataset, item.object.rows(), item.object.untilMillis() - 1));
+        item -> plan.count(item.dataset, item.object().rows(), item.object().untilMillis() - 1));
     Progress.say(
-        "The backup of %s has cut %d. Reading %s of %s."
+        "Backup %d, of %s, has cut %d. Reading %s of %s."
             .formatted(
+                manifest.number(),
                 manifest.madeAt(),
                 manifest.cut(),
                 Progress.count(items.size(), "object"),
@@ -91,11 +147,13 @@ final class RepositoryReadings implements SavedReadings {
   }
 
   @Override
-  public void verify() throws IOException {
+  public void verify(RestorePlan plan) throws IOException {
+    plan.countAgain();
     ObjectReader reader = open();
     try (var progress = new Progress(rowsRead::get, this::shareRead)) {
-      for (int i = 0; i < items.size(); i++) {
-        readNext(reader, _ -> {});
+      for (Item item : items) {
+        readNext(
+            reader, rows -> plan.count(item.dataset, choice.of(rows, item.object().fromMillis())));
       }
       Progress.say("Checked " + progress.summary() + ".");
     }
@@ -103,15 +161,25 @@ final class RepositoryReadings implements SavedReadings {
 
   @Override
   public void onTargets(Gridfold cluster, Map<String, String> ids) {
-    if (choice.renames()) {
+    List<Series> restored =
+        chosen.stream()
+            .filter(one -> choice.takes(one.name()) && ids.containsKey(one.name()))
+            .toList();
+    if (restored.isEmpty()) {
       return;
     }
     try (var least = cluster.download("/v1/backup?part=" + new Hours(1, Hours.MOST_PARTS))) {
+      Service.Catalog catalog = BackupReader.ofPart(least).catalog();
       repository.noteRestore(
-          cluster.clusterId().orElse(""), Moment.of(BackupReader.ofPart(least).catalog()), ids);
+          cluster.clusterId().orElse(""),
+          catalog,
+          restored.stream()
+              .filter(
+                  one -> String.valueOf(catalog.ids().get(one.name())).equals(ids.get(one.name())))
+              .toList());
     } catch (IOException | GridfoldException e) {
       Progress.say(
-          "The restore goes on unrecorded, so a backup of this cluster will know its datasets by name alone: "
+          "The restore goes on unrecorded, so back this cluster up before you delete any of its datasets: "
               + e.getMessage());
     }
   }
@@ -119,7 +187,8 @@ final class RepositoryReadings implements SavedReadings {
   @Override
   public void load(Packer packer, Listing cluster) throws IOException {
     if (items.removeIf(
-            item -> item.object.untilMillis() <= cluster.horizons().getOrDefault(item.dataset, 0L))
+            item ->
+                item.object().untilMillis() <= cluster.horizons().getOrDefault(item.dataset, 0L))
         && items.isEmpty()) {
       throw new IOException(
           "nothing was stored, since every reading is past its dataset's retention");
@@ -130,9 +199,17 @@ final class RepositoryReadings implements SavedReadings {
       Item item = items.get(i);
       readNext(
           reader,
-          rows -> packer.add(item.dataset, item.tags, choice.of(rows, item.object.fromMillis())));
+          rows ->
+              packer.add(
+                  item.dataset,
+                  item.tags,
+                  item.tags.recoded(
+                      choice.of(rows, item.object().fromMillis()), item.saved.tags())));
       boolean last = i + 1 == items.size();
-      boolean endsHour = last || items.get(i + 1).object.hour() != item.object.hour();
+      boolean endsHour = last || items.get(i + 1).object().hour() != item.object().hour();
+      if (!endsHour && items.get(i + 1).saved.layer() != item.saved.layer()) {
+        packer.flush();
+      }
       if (damaged == 0
           && endsHour
           && (last || System.nanoTime() - reportedAtNanos >= REPORT_NANOS)) {
@@ -141,14 +218,14 @@ final class RepositoryReadings implements SavedReadings {
             "The data are whole from %s on."
                 .formatted(
                     Instant.ofEpochMilli(
-                        Math.max(item.object.startMillis(), choice.times().fromMillis()))));
+                        Math.max(item.object().startMillis(), choice.times().fromMillis()))));
         reportedAtNanos = System.nanoTime();
       }
     }
   }
 
   private ObjectReader open() {
-    rowsToRead = items.stream().mapToLong(item -> item.object.rows()).sum();
+    rowsToRead = items.stream().mapToLong(item -> item.object().rows()).sum();
     return new ObjectReader(repository, items.stream().map(Item::object).toList());
   }
 

@@ -2,6 +2,8 @@ package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
 import io.gridfold.http.TimeRange;
+import io.gridfold.input.BadInputException;
+import io.gridfold.ledger.Dataset;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
@@ -43,6 +45,11 @@ final class RestoreChoice {
     return newName != null;
   }
 
+  /** Whether one dataset is asked for by name, as a copy under another. */
+  boolean copiesOne() {
+    return dataset != null && renames() && !dataset.equals(newName);
+  }
+
   boolean takes(String saved) {
     return dataset == null || dataset.equals(saved);
   }
@@ -66,6 +73,11 @@ final class RestoreChoice {
   /** The chosen ones of a backup's datasets, under their new names. */
   Service.Catalog of(Service.Catalog saved) {
     var _ = times();
+    if (newName != null && !Dataset.NAME.matcher(newName).matches()) {
+      throw new IllegalArgumentException(
+          "a dataset's name must match %s, but --as got %s"
+              .formatted(Dataset.NAME, BadInputException.quote(newName)));
+    }
     var chosen = saved.datasets().stream().filter(one -> takes(one.name())).toList();
     if ((dataset != null || renames()) && chosen.size() != 1) {
       throw new IllegalArgumentException(

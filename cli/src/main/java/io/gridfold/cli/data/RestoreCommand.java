@@ -1,5 +1,6 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.cli.repository.Manifest;
 import io.gridfold.cli.repository.Repository;
 import io.gridfold.cli.repository.StoreOptions;
 import io.gridfold.client.Gridfold;
@@ -12,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -35,10 +38,20 @@ public final class RestoreCommand implements Callable<Integer> {
   private String backup;
 
   @Option(
-      names = "--cut",
+      names = "--backup",
       paramLabel = "N",
       description = "Which of a repository's backups. Default: the newest.")
+  private @Nullable Integer number;
+
+  @Option(names = "--cut", paramLabel = "N", description = "The newest backup with this cut.")
   private @Nullable Long cut;
+
+  @Option(
+      names = "--series",
+      paramLabel = "ID",
+      split = ",",
+      description = "Only these series of a repository, such as a deleted dataset's.")
+  private Set<String> series = new TreeSet<>();
 
   @Mixin private RestoreChoice choice;
 
@@ -66,22 +79,34 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (StoreOptions.namesRepository(backup)) {
       try (Repository repository = store.open(backup)) {
-        var manifest = repository.find(cut == null ? OptionalLong.empty() : OptionalLong.of(cut));
-        restore(new RepositoryReadings(repository, manifest, choice));
+        restore(new RepositoryReadings(repository, manifestIn(repository), series, choice));
       }
-    } else if (cut != null) {
-      throw new IOException("--cut needs a repository, and " + backup + " is none");
+    } else if (cut != null || number != null || !series.isEmpty()) {
+      String option = cut != null ? "--cut" : number != null ? "--backup" : "--series";
+      throw new IOException(option + " needs a repository, and " + backup + " is none");
     } else {
       restore(new FileReadings(Path.of(backup), choice));
     }
     return 0;
   }
 
+  private Manifest manifestIn(Repository repository) throws IOException {
+    if (number != null && cut != null) {
+      throw new IllegalArgumentException("give either --backup or --cut");
+    }
+    return number != null
+        ? repository.findByNumber(number)
+        : repository.find(cut == null ? OptionalLong.empty() : OptionalLong.of(cut));
+  }
+
   private void restore(SavedReadings saved) throws IOException {
     if (dryRun) {
-      boolean asks = merge || cluster.namesNodes();
-      RestorePlan plan = plan(saved, asks ? Retention.ofAll(cluster.connect()) : Map.of());
-      saved.verify();
+      Gridfold client = merge || cluster.namesNodes() ? cluster.connect() : null;
+      RestorePlan plan = plan(saved, client != null ? Retention.ofAll(client) : Map.of());
+      if (client != null) {
+        requireTagsFit(plan, client);
+      }
+      saved.verify(plan);
       plan.requireSomeKept();
     } else {
       load(saved);
@@ -98,7 +123,7 @@ public final class RestoreCommand implements Callable<Integer> {
         // A dataset may have been deleted during the check, or a feed may have created one.
         Listing checked = list(client);
         checked.requireSame(plan.merged(), before);
-        plan.requireTagsFit(dataset -> persist(() -> DeclaredTags.of(client, dataset)));
+        requireTagsFit(plan, client);
         var missing = plan.toCreate(checked.retentions().keySet());
         persist(() -> client.request("POST", plan.notice, null));
         missing.forEach((dataset, retention) -> create(client, dataset, retention));
@@ -120,6 +145,10 @@ public final class RestoreCommand implements Callable<Integer> {
             e.getMessage() + "\nRun the restore again with --merge to finish.", e);
       }
     }
+  }
+
+  private static void requireTagsFit(RestorePlan plan, Gridfold client) {
+    plan.requireTagsFit(dataset -> persist(() -> DeclaredTags.of(client, dataset)));
   }
 
   /** Also says what restoring would leave out. */

@@ -77,6 +77,14 @@ final class RestorePlan {
     }
   }
 
+  /** Forgets the counts so far, to take better ones. */
+  void countAgain() {
+    for (Target target : targets.values()) {
+      target.rows = 0;
+      target.tooOld = 0;
+    }
+  }
+
   /** For rows of which only the latest time is known. */
   void count(String dataset, long rows, long latestMillis) {
     count(Objects.requireNonNull(targets.get(dataset)), rows, latestMillis);

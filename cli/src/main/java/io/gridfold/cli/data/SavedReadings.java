@@ -11,8 +11,8 @@ interface SavedReadings {
   /** Gives the chosen datasets to the planner, and counts their readings in its plan. */
   RestorePlan plan(Function<Service.Catalog, RestorePlan> planner) throws IOException;
 
-  /** Reads all that {@link #plan} has not, for a dry run. */
-  default void verify() throws IOException {}
+  /** Reads all that {@link #plan} has not, for a dry run, and makes the plan's counts exact. */
+  default void verify(RestorePlan plan) throws IOException {}
 
   /** Hears which datasets of which cluster are about to be filled. */
   default void onTargets(Gridfold cluster, Map<String, String> ids) {}

@@ -1,39 +1,20 @@
 package io.gridfold.cli.repository;
 
-import io.gridfold.api.Service;
-import io.gridfold.client.Download;
-import io.gridfold.client.GridfoldException;
-import io.gridfold.input.BackupReader;
-import io.gridfold.input.BadInputException;
-import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Hours;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/**
- * One backup into a repository. In each <b>round</b> the first part takes a fresh cut, and all
- * parts are brought up to it at once. A part that breaks off is tried again while the cut is held,
- * and otherwise in the next round, where the others only need topping up.
- */
+/** One backup into a repository. */
 public final class BackupRun {
   /** Opens {@code /v1/backup} with a query. */
   public interface Source {
@@ -41,33 +22,41 @@ public final class BackupRun {
   }
 
   /**
-   * How it ended.
+   * What is asked for.
    *
-   * @param missing the older objects that the manifest needs, and that are gone or cut short
+   * @param keepMillis 0 if none is given
+   * @param full whether to check every older object, give up the damaged ones, and fetch all that
+   *     the cluster holds
+   * @param purged the names of deleted datasets that are to leave the repository
    */
-  public record Outcome(Manifest manifest, long addedBytes, List<HourObject> missing) {}
+  public record Order(int parts, long keepMillis, boolean full, Set<String> purged) {}
 
-  private static final int MOST_ROUNDS = 10;
-  private static final int MOST_BREAKS = 3;
-  private static final int MOST_REFUSALS = 120;
-  private static final Duration PAUSE = Duration.ofSeconds(1);
+  /** Is asked before readings go that the last backup's keep covers, and throws to refuse. */
+  public interface Operator {
+    /**
+     * The keep is to be shorter, so each of these series loses the objects that it is given with.
+     */
+    void confirmShorterKeep(Manifest last, List<Series> losses);
 
-  private record Stream(InputStream in, BackupReader reader) {}
+    void confirmPurge(List<Series> losses);
+
+    /** These are the only copies of their readings, and a later read may yet find them sound. */
+    void confirmGivingUp(List<HourObject> unreadable);
+  }
+
+  /** How it ended. The backup is whole unless its manifest names damaged objects. */
+  public record Outcome(Manifest manifest, long addedBytes) {}
 
   private final Repository repository;
-  private final Source source;
   private final String cluster;
   private final Consumer<String> notes;
   private final int number;
   private final Manifest base;
-  private final AtomicLong rows = new AtomicLong();
-  private final AtomicInteger streams = new AtomicInteger();
-  private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+  private final Fetcher fetcher;
 
   public BackupRun(Repository repository, Source source, String cluster, Consumer<String> notes)
       throws IOException {
     this.repository = repository;
-    this.source = source;
     this.cluster = cluster;
     this.notes = notes;
     number = repository.newestBackup() + 1;
@@ -75,215 +64,150 @@ public final class BackupRun {
       base = number == 1 ? Manifest.NONE : repository.manifest(number - 1);
     } catch (DamagedObjectException e) {
       throw new IOException(
-          e.getMessage() + ". Delete it, and the next backup builds on the one before", e);
+          e.getMessage()
+              + (e.mayPass() ? ". If that lasts, delete" : ". Delete")
+              + " it, and the next backup builds on the one before",
+          e);
     }
-  }
-
-  /** The backup that this one builds on. */
-  public Manifest base() {
-    return base;
+    fetcher = new Fetcher(repository, source, cluster, number, notes);
   }
 
   /** Any thread may ask. */
   public long fetchedRows() {
-    return rows.get();
+    return fetcher.fetchedRows();
   }
 
-  /**
-   * If it is {@code full}, it fetches all that the cluster holds, and gives up the older objects
-   * that are damaged.
-   */
-  public Outcome run(int parts, long keepMillis, boolean full) throws IOException {
-    Map<String, Long> sizes = repository.objectSizes(number);
-    Predicate<HourObject> isThere =
-        object -> sizes.getOrDefault(object.key(), -1L) >= object.bytes();
-    Service.Catalog present = presentCatalog();
-    boolean follows =
-        base.cluster().equals(cluster) && new Moment(base.cut(), base.writer()).leadsTo(present);
-    long sinceCut = full || !follows ? Cuts.EVER : base.cut();
+  /** Writes the backup. Only a whole one then deletes older ones. */
+  public Outcome run(Order order, Operator operator) throws IOException {
+    Outcome outcome;
+    try {
+      outcome = write(order, operator, Instant.now().truncatedTo(ChronoUnit.SECONDS));
+    } catch (Fetcher.StoreException e) {
+      makeRoom(e);
+      throw e;
+    }
+    try {
+      if (outcome.manifest.isWhole()) {
+        repository.cleanUp(number);
+      }
+    } catch (IOException e) {
+      notes.accept("Nothing more was deleted from the repository: " + e.getMessage());
+    }
+    return outcome;
+  }
+
+  /** What a killed run has left may be what fills the store. */
+  private void makeRoom(IOException failure) throws IOException {
+    try {
+      if (repository.sweep(number) > 0) {
+        notes.accept(
+            "What earlier runs left unfinished is now deleted, so the next has more room.");
+      }
+    } catch (Repository.OvertakenException e) {
+      throw e;
+    } catch (IOException e) {
+      failure.addSuppressed(e);
+    }
+  }
+
+  private Outcome write(Order order, Operator operator, Instant now) throws IOException {
+    Predicate<HourObject> isThere = repository.presence(number);
+    ClusterState before = fetcher.look();
+    List<Series> older = new Lineage(repository, base, before, notes).judged();
+    var consent = new Consent(operator, base, order, older, before, now.toEpochMilli());
+
+    boolean follows = base.cluster().equals(cluster) && base.moment().leadsTo(before.catalog);
     if (number > 1 && !follows) {
       notes.accept(
           "The last backup is not of this cluster's history, so this one is full. The older readings stay.");
     }
-    List<FinishedPart> finished = adopt(parts, sinceCut, present, isThere);
-    Service.Catalog catalog = fetchAll(finished);
-    Map<Integer, List<HourObject>> added =
-        FinishedPart.join(finished.stream().map(FinishedPart::objects).toList());
-    Manifest kept = full ? withoutDamage() : base;
-    if (!follows) {
-      Set<String> deleted = repository.restoredAndDeleted(cluster, catalog);
-      kept =
-          kept.with(
-              kept.series().stream()
-                  .filter(one -> one.isOf(cluster, catalog) || !deleted.contains(one.name()))
-                  .toList());
+    boolean fetchesAll = order.full || !follows;
+    Scrub scrub = scrub(base.objects().toList(), isThere, order);
+    var mending = new Mending(scrub.damage(), notes);
+    Set<Fetcher.Place> places =
+        fetchesAll ? Set.of() : mending.places(older, before, base.damaged());
+    List<FinishedPart> again = fetcher.fetchAgain(places);
+    List<FinishedPart> parts =
+        fetcher.fetchAll(adopt(order, fetchesAll ? Moment.EVER : base.moment(), before, isThere));
+    List<FinishedPart> fetched = Stream.concat(again.stream(), parts.stream()).toList();
+
+    ClusterState state = fetcher.latest();
+    List<Series> all = new Lineage(repository, base, state, _ -> {}).with(objectsOf(fetched));
+    List<Series> kept =
+        mending.withoutReplaced(
+            consent.keep(all, state), state, objectsOf(fetchesAll ? parts : again));
+    if (order.full) {
+      kept = mending.withoutDamaged(kept, operator);
     }
-    Manifest manifest =
-        kept.next(
-            cluster, catalog, added, keepMillis, Instant.now().truncatedTo(ChronoUnit.SECONDS));
-    repository.commit(number, manifest);
-    Set<String> lost =
-        base.objects().filter(isThere.negate()).map(HourObject::key).collect(Collectors.toSet());
-    return new Outcome(
-        manifest,
-        added.values().stream().flatMap(List::stream).mapToLong(HourObject::bytes).sum(),
-        manifest.objects().filter(object -> lost.contains(object.key())).toList());
+    var manifest =
+        new Manifest(
+            Manifest.FORMAT,
+            number,
+            cluster,
+            state.moment.cut(),
+            state.moment.writer(),
+            now.toString(),
+            order.keepMillis,
+            kept,
+            scrub.checkedUpTo(),
+            mending.report(kept));
+    List<HourObject> added = fetched.stream().flatMap(FinishedPart::allObjects).toList();
+    repository.commit(manifest, added);
+    sayWhatWasDeleted(all, kept);
+    return new Outcome(manifest, added.stream().mapToLong(HourObject::bytes).sum());
   }
 
-  private Service.Catalog presentCatalog() throws IOException {
-    var least =
-        new FinishedPart(
-            cluster, new Hours(1, Hours.MOST_PARTS), Cuts.EVER, Cuts.EVER, 0, Map.of());
-    Stream stream = Objects.requireNonNull(open(least, OptionalLong.empty()));
-    stream.in.close();
-    return stream.reader.catalog();
+  private static Map<Integer, List<HourObject>> objectsOf(List<FinishedPart> parts) {
+    return FinishedPart.join(parts.stream().map(FinishedPart::objects).toList());
   }
 
-  /** For after {@link #run}. */
-  public void cleanUp() throws IOException {
-    repository.cleanUp(number);
+  private Scrub scrub(List<HourObject> objects, Predicate<HourObject> isThere, Order order)
+      throws IOException {
+    long bytes = order.full ? Long.MAX_VALUE : Scrub.shareOf(objects);
+    return Scrub.after(base, repository, objects, isThere, bytes);
   }
 
-  /** Sound objects always stay, since nothing shows that the cluster still has their readings. */
-  private Manifest withoutDamage() throws IOException {
-    List<HourObject> objects = base.objects().toList();
-    var reader = new ObjectReader(repository, objects);
-    var damaged = new HashSet<HourObject>();
-    for (HourObject object : objects) {
-      try {
-        reader.next(_ -> {});
-      } catch (DamagedObjectException e) {
-        damaged.add(object);
-        notes.accept(e.getMessage() + ". This backup has only what the cluster still holds of it.");
+  private void sayWhatWasDeleted(List<Series> all, List<Series> kept) {
+    for (Series series : all) {
+      Predicate<Series> isSame = other -> other.id().equals(series.id());
+      if (series.deleted() && base.series().stream().filter(isSame).noneMatch(Series::deleted)) {
+        notes.accept(
+            (kept.stream().anyMatch(isSame)
+                    ? "%1$s was deleted. The repository keeps what --keep covers of it, until a backup is given --purge %1$s."
+                    : "%s was deleted, so only the earlier backups hold it.")
+                .formatted(series.name()));
       }
     }
-    return base.without((_, object) -> damaged.contains(object));
   }
 
   /** Each part as far as an earlier run has brought it. */
   private List<FinishedPart> adopt(
-      int parts, long sinceCut, Service.Catalog present, Predicate<HourObject> isThere)
+      Order order, Moment since, ClusterState state, Predicate<HourObject> isThere)
       throws IOException {
-    var best = new ArrayList<FinishedPart>();
-    for (int part = 1; part <= parts; part++) {
-      best.add(new FinishedPart(cluster, new Hours(part, parts), sinceCut, sinceCut, 0, Map.of()));
-    }
+    var best = new HashMap<Hours, FinishedPart>();
     for (FinishedPart left : repository.finishedParts(number)) {
       if (left.cluster().equals(cluster)
-          && left.sinceCut() == sinceCut
-          && left.writer() == present.writerOf(left.cut())
-          && left.hours().parts() == parts
-          && left.cut() > best.get(left.hours().part() - 1).cut()
-          && left.objects().values().stream().flatMap(List::stream).allMatch(isThere)) {
-        best.set(left.hours().part() - 1, left);
+          && !left.mends()
+          && left.since().equals(since)
+          && left.upTo().leadsTo(state.catalog)
+          && left.hours().parts() == order.parts
+          && left.allObjects().allMatch(isThere)) {
+        best.merge(left.hours(), left, (a, b) -> a.upTo().cut() < b.upTo().cut() ? b : a);
       }
     }
-    long adopted = best.stream().filter(part -> part.cut() > sinceCut).count();
-    if (adopted > 0) {
+    var damage =
+        scrub(best.values().stream().flatMap(FinishedPart::allObjects).toList(), isThere, order)
+            .damage();
+    best.values()
+        .removeIf(part -> part.allObjects().anyMatch(one -> damage.containsKey(one.key())));
+    if (!best.isEmpty()) {
       notes.accept(
           "An earlier run finished %d of the %d parts, which are topped up."
-              .formatted(adopted, parts));
+              .formatted(best.size(), order.parts));
     }
-    return best;
-  }
-
-  /** Replaces each part with one at the cut whose catalog it returns. */
-  private Service.Catalog fetchAll(List<FinishedPart> parts) throws IOException {
-    for (int round = 0; round < MOST_ROUNDS; round++) {
-      Stream first = Objects.requireNonNull(open(parts.getFirst(), OptionalLong.empty()));
-      long cut = first.reader.catalog().cut();
-      var tasks =
-          parts.stream()
-              .map(part ->
-                  Tasks.start(
-                      () -> topUpOrFail(part, cut, part.hours().part() == 1 ? first : null)))
-              .toList();
-      for (int i = 0; i < tasks.size(); i++) {
-        parts.set(i, Tasks.resultOf(tasks.get(i)));
-      }
-      if (failure.get() instanceof Exception cause) {
-        throw new IOException(cause.getMessage(), cause);
-      }
-      if (parts.stream().allMatch(part -> part.cut() == cut)) {
-        return first.reader.catalog();
-      }
-    }
-    throw new IOException("the cluster broke off the backup in each of " + MOST_ROUNDS + " rounds");
-  }
-
-  /** The first failure ends the other parts too. */
-  private FinishedPart topUpOrFail(FinishedPart part, long cut, @Nullable Stream opened) {
-    try {
-      return topUp(part, cut, opened);
-    } catch (IOException | RuntimeException e) {
-      failure.compareAndSet(null, e);
-      return part;
-    }
-  }
-
-  /** Gives the part as it was if it cannot be finished at this cut. */
-  private FinishedPart topUp(FinishedPart part, long cut, @Nullable Stream opened)
-      throws IOException {
-    for (int breaks = 0; breaks < MOST_BREAKS; breaks++) {
-      Stream stream = opened != null && breaks == 0 ? opened : open(part, OptionalLong.of(cut));
-      if (stream == null) {
-        break;
-      }
-      try {
-        FinishedPart finished = part.toppedUp(stream.reader.catalog(), save(stream));
-        if (!finished.objects().isEmpty()) {
-          repository.note(number, finished);
-        }
-        return finished;
-      } catch (Download.BrokenException | BadInputException e) {
-        notes.accept("part " + part.hours() + " starts again: " + e.getMessage());
-      }
-    }
-    return part;
-  }
-
-  private Map<Integer, List<HourObject>> save(Stream stream) throws IOException {
-    streams.incrementAndGet();
-    try (var _ = stream.in;
-        var writer = new PartWriter(repository.store, number, stream.reader.catalog().ids())) {
-      for (var page = stream.reader.next(); page.isPresent(); page = stream.reader.next()) {
-        if (failure.get() != null) {
-          throw new IOException("another part has failed");
-        }
-        writer.add(page.get());
-        rows.addAndGet(page.get().rows().size());
-      }
-      return writer.finish();
-    } finally {
-      streams.decrementAndGet();
-    }
-  }
-
-  /** Null if the cut is no longer held. While other parts fill the nodes, it waits for them. */
-  private @Nullable Stream open(FinishedPart part, OptionalLong cut) throws IOException {
-    String query =
-        "part="
-            + part.hours()
-            + (part.cut() == Cuts.EVER ? "" : "&since=" + part.cut())
-            + (cut.isEmpty() ? "" : "&cut=" + cut.getAsLong());
-    for (int refusals = 0; ; refusals = streams.get() > 0 ? 1 : refusals + 1) {
-      try {
-        InputStream in = new BufferedInputStream(source.open(query));
-        return new Stream(in, BackupReader.ofPart(in));
-      } catch (GridfoldException | Download.BrokenException e) {
-        if (e instanceof GridfoldException refusal && refusal.status() == 409 && cut.isPresent()) {
-          return null;
-        }
-        if (refusals == MOST_REFUSALS
-            || failure.get() != null
-            || (e instanceof GridfoldException refusal && !refusal.isTransient())) {
-          throw e;
-        }
-        if (refusals % 10 == 0) {
-          notes.accept("retrying: " + e.getMessage());
-        }
-      }
-      LockSupport.parkNanos(PAUSE.toNanos());
-    }
+    return IntStream.rangeClosed(1, order.parts)
+        .mapToObj(part -> new Hours(part, order.parts))
+        .map(hours -> best.getOrDefault(hours, FinishedPart.empty(cluster, hours, since)))
+        .toList();
   }
 }

@@ -2,9 +2,21 @@ package io.gridfold.cli.repository;
 
 import java.io.IOException;
 
-/** An object of a repository is gone, or is not what was written. The others may be sound. */
+/**
+ * An object of a repository is gone, cannot be read, or is not what was written. The others may be
+ * sound.
+ */
 public final class DamagedObjectException extends IOException {
   DamagedObjectException(String message) {
     super(message);
+  }
+
+  DamagedObjectException(String message, IOException failedRead) {
+    super(message, failedRead);
+  }
+
+  /** Whether only the read failed, so that a later one may find it sound. */
+  boolean mayPass() {
+    return getCause() != null;
   }
 }

@@ -54,13 +54,21 @@ public final class FolderStore implements ObjectStore {
   public byte[] read(String key, long offset, int length) throws IOException {
     try (var file = FileChannel.open(root.resolve(key))) {
       return Channels.newInputStream(file.position(offset)).readNBytes(length);
+    } catch (NoSuchFileException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new IOException("cannot read " + root.resolve(key) + ": " + e.getMessage(), e);
     }
   }
 
   @Override
   public Upload upload(String key) throws IOException {
     Path path = root.resolve(key);
+    boolean isNew = !Files.exists(root);
     Files.createDirectories(path.getParent());
+    if (isNew) {
+      syncFolder(root.resolveSibling("."));
+    }
     var file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     return new Upload() {
       private boolean finished;
@@ -129,9 +137,13 @@ public final class FolderStore implements ObjectStore {
     for (Path folder = file.getParent();
         folder != null && folder.startsWith(root);
         folder = folder.getParent()) {
-      try (var names = FileChannel.open(folder)) {
-        names.force(true);
-      }
+      syncFolder(folder);
+    }
+  }
+
+  private static void syncFolder(Path folder) throws IOException {
+    try (var names = FileChannel.open(folder)) {
+      names.force(true);
     }
   }
 

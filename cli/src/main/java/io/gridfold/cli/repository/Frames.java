@@ -46,8 +46,8 @@ final class Frames {
     ByteBuffer.wrap(frame).putInt(CHECKSUM_AT, checksum(frame, key, offset));
   }
 
-  /** Hands on the rows of an object, up to any damage. */
-  static void read(HourObject object, Source in, Consumer<Rows> sink) throws IOException {
+  /** Hands on the frames of an object, up to any damage. */
+  static void read(HourObject object, Source in, Consumer<byte[]> sink) throws IOException {
     for (long offset = 0; offset < object.bytes(); ) {
       byte[] head = new byte[HEAD_BYTES];
       int length = in.fill(head, 0) ? ByteBuffer.wrap(head).getInt() : -1;
@@ -59,11 +59,15 @@ final class Frames {
           || ByteBuffer.wrap(frame).getInt(CHECKSUM_AT) != checksum(frame, object.key(), offset)) {
         throw damaged(object, offset);
       }
-      byte[] plain = new byte[ByteBuffer.wrap(frame).getInt(Integer.BYTES)];
-      Zstd.decompressByteArray(plain, 0, plain.length, frame, HEAD_BYTES, length);
-      sink.accept(RowsCodec.decode(plain));
+      sink.accept(frame);
       offset += frame.length;
     }
+  }
+
+  static Rows unpack(byte[] frame) {
+    byte[] plain = new byte[ByteBuffer.wrap(frame).getInt(Integer.BYTES)];
+    Zstd.decompressByteArray(plain, 0, plain.length, frame, HEAD_BYTES, frame.length - HEAD_BYTES);
+    return RowsCodec.decode(plain);
   }
 
   private static DamagedObjectException damaged(HourObject object, long offset) {

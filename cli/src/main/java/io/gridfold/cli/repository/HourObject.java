@@ -8,8 +8,10 @@ import java.time.Instant;
  *
  * @param hour its number, from 1970 on
  * @param fromMillis its earlier readings are no longer kept; 0 while all are
+ * @param lastFall the number of the last fall of its dataset's horizon before it was fetched
  */
-public record HourObject(String key, long hour, long bytes, long rows, long fromMillis) {
+public record HourObject(
+    String key, long hour, long bytes, long rows, long fromMillis, int lastFall) {
   public long startMillis() {
     return hour * Hours.HOUR_MILLIS;
   }
@@ -18,10 +20,14 @@ public record HourObject(String key, long hour, long bytes, long rows, long from
     return startMillis() + Hours.HOUR_MILLIS;
   }
 
+  long keptFromMillis() {
+    return Math.max(fromMillis, startMillis());
+  }
+
   HourObject keptFrom(long millis) {
-    return millis <= Math.max(fromMillis, startMillis())
+    return millis <= keptFromMillis()
         ? this
-        : new HourObject(key, hour, bytes, rows, millis);
+        : new HourObject(key, hour, bytes, rows, millis, lastFall);
   }
 
   @Override

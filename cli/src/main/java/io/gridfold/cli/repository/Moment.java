@@ -1,6 +1,7 @@
 package io.gridfold.cli.repository;
 
 import io.gridfold.api.Service;
+import io.gridfold.reading.Cuts;
 
 /**
  * A point in a cluster's history. A cluster that is taken back to older folders uses its cuts'
@@ -9,11 +10,14 @@ import io.gridfold.api.Service;
  * @param writer of the cut, as {@link Service.Catalog#writerOf} gives it
  */
 public record Moment(long cut, long writer) {
-  public static Moment of(Service.Catalog catalog) {
+  /** Before the first cut of any cluster. */
+  static final Moment EVER = new Moment(Cuts.EVER, 0);
+
+  static Moment of(Service.Catalog catalog) {
     return new Moment(catalog.cut(), catalog.writerOf(catalog.cut()));
   }
 
   boolean leadsTo(Service.Catalog catalog) {
-    return catalog.writerOf(cut) == writer;
+    return cut <= catalog.cut() && catalog.writerOf(cut) == writer;
   }
 }

@@ -16,7 +16,7 @@ public final class ObjectReader {
 
   private record Piece(int object, Future<byte[]> bytes) {}
 
-  private final ObjectStore store;
+  private final Repository repository;
   private final List<HourObject> objects;
   private final ArrayDeque<Piece> ahead = new ArrayDeque<>();
   private ByteBuffer piece = ByteBuffer.allocate(0);
@@ -25,7 +25,7 @@ public final class ObjectReader {
   private long askedBytes;
 
   public ObjectReader(Repository repository, List<HourObject> objects) {
-    store = repository.store;
+    this.repository = repository;
     this.objects = objects;
   }
 
@@ -34,12 +34,27 @@ public final class ObjectReader {
    * read.
    */
   public void next(Consumer<Rows> sink) throws IOException {
+    nextFrames(frame -> sink.accept(Frames.unpack(frame)));
+  }
+
+  /** The same, but only to see that the object is sound. */
+  void checkNext() throws IOException {
+    nextFrames(_ -> {});
+  }
+
+  private void nextFrames(Consumer<byte[]> sink) throws IOException {
     HourObject object = objects.get(++current);
     piece = ByteBuffer.allocate(0);
     try {
       Frames.read(object, this::fill, sink);
-    } catch (NoSuchFileException _) {
-      throw new DamagedObjectException(object + ", is missing");
+    } catch (DamagedObjectException e) {
+      throw e;
+    } catch (IOException e) {
+      // While the whole store is away, no object is to blame.
+      repository.requireInReach();
+      throw e instanceof NoSuchFileException
+          ? new DamagedObjectException(object + ", is missing")
+          : new DamagedObjectException(object + ", is unreadable: " + e.getMessage(), e);
     }
   }
 
@@ -70,7 +85,9 @@ public final class ObjectReader {
       } else {
         int length = (int) Math.min(PIECE_BYTES, object.bytes() - offset);
         ahead.add(
-            new Piece(askedObject, Tasks.start(() -> store.read(object.key(), offset, length))));
+            new Piece(
+                askedObject,
+                Tasks.start(() -> repository.store.read(object.key(), offset, length))));
         askedBytes += length;
       }
     }

@@ -13,8 +13,8 @@ import java.util.function.Predicate;
 public interface ObjectStore extends Closeable {
   /** An object that is being written. Closing it unfinished discards it. */
   interface Upload extends Closeable {
-    /** S3 takes no smaller piece but the last. */
-    int LEAST_PIECE_BYTES = 5 << 20;
+    /** Of every piece but the last. S3 takes no smaller ones, and some servers no unequal ones. */
+    int PIECE_BYTES = 5 << 20;
 
     void append(byte[] piece) throws IOException;
 

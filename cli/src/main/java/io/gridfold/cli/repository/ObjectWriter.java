@@ -31,10 +31,18 @@ final class ObjectWriter implements Closeable {
 
   void add(byte[] frame, int frameRows) throws IOException {
     Frames.seal(frame, key, bytes);
-    piece.writeBytes(frame);
     bytes += frame.length;
     rows += frameRows;
-    if (piece.size() >= ObjectStore.Upload.LEAST_PIECE_BYTES) {
+    for (int at = 0; at < frame.length; ) {
+      int length = Math.min(frame.length - at, ObjectStore.Upload.PIECE_BYTES - piece.size());
+      piece.write(frame, at, length);
+      at += length;
+      sendIfFull();
+    }
+  }
+
+  private void sendIfFull() throws IOException {
+    if (piece.size() == ObjectStore.Upload.PIECE_BYTES) {
       byte[] full = piece.toByteArray();
       piece = new ByteArrayOutputStream();
       Tasks.resultOf(appending);
@@ -55,10 +63,10 @@ final class ObjectWriter implements Closeable {
     return piece.size();
   }
 
-  HourObject finish() throws IOException {
+  HourObject finish(int lastFall) throws IOException {
     Tasks.resultOf(appending);
     upload().finish(piece.toByteArray());
-    return new HourObject(key, hour, bytes, rows, 0);
+    return new HourObject(key, hour, bytes, rows, 0, lastFall);
   }
 
   private ObjectStore.Upload upload() throws IOException {

@@ -28,7 +28,7 @@ final class PartWriter implements Closeable {
 
   private final ObjectStore store;
   private final int backup;
-  private final Map<String, Integer> ids;
+  private final ClusterState state;
   private final ArrayDeque<Future<List<Packed>>> packing = new ArrayDeque<>();
 
   /** The one that was added to last comes last. */
@@ -37,10 +37,10 @@ final class PartWriter implements Closeable {
   private final Map<Integer, List<HourObject>> finished = new TreeMap<>();
   private long gatheredBytes;
 
-  PartWriter(ObjectStore store, int backup, Map<String, Integer> ids) {
+  PartWriter(ObjectStore store, int backup, ClusterState state) {
     this.store = store;
     this.backup = backup;
-    this.ids = ids;
+    this.state = state;
   }
 
   void add(Export.Page page) throws IOException {
@@ -56,7 +56,9 @@ final class PartWriter implements Closeable {
     while (!open.isEmpty()) {
       finishObject(open.firstEntry().getKey());
     }
-    return finished;
+    var all = new TreeMap<>(finished);
+    finished.clear();
+    return all;
   }
 
   private static List<Packed> pack(Export.Page page) {
@@ -107,12 +109,19 @@ final class PartWriter implements Closeable {
   private void finishObject(Place place) throws IOException {
     try (ObjectWriter object = Objects.requireNonNull(open.remove(place))) {
       gatheredBytes -= object.gatheredBytes();
-      finished.computeIfAbsent(ids.get(place.dataset), _ -> new ArrayList<>()).add(object.finish());
+      Sighting dataset = state.sight(Objects.requireNonNull(state.named(place.dataset)));
+      finished
+          .computeIfAbsent(dataset.id(), _ -> new ArrayList<>())
+          .add(object.finish(dataset.lastFall()));
     }
   }
 
+  /** Deletes the objects of a part that was not finished, which no run can use. */
   @Override
-  public void close() {
+  public void close() throws IOException {
     open.values().forEach(ObjectWriter::close);
+    for (HourObject object : finished.values().stream().flatMap(List::stream).toList()) {
+      store.delete(object.key());
+    }
   }
 }

@@ -16,12 +16,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -37,6 +43,7 @@ public final class Repository implements Closeable {
   private static final int KEPT_MANIFESTS = 7;
   private static final String MANIFESTS = "manifests";
   private static final String PARTS = "parts";
+  private static final String SWEEPS = "sweeps";
   private static final String RESTORES = "restores";
   private static final String READINGS = "readings";
   private static final String JSON_END = ".json.gz";
@@ -47,12 +54,20 @@ public final class Repository implements Closeable {
   /** Nothing else is ever deleted. */
   private static final Pattern OWN_KEY =
       Pattern.compile(
-          "(?:manifests/|parts/|readings/[\\w.-]+/[-\\d]+/\\d\\dT\\d\\d-)(\\d{8})(?:-\\w+)?\\.(?:rows|json\\.gz(?:\\.\\w+\\.part)?)");
+          "(?:manifests/|parts/|sweeps/|readings/[\\w.-]+/[-\\d]+/\\d\\dT\\d\\d-)(\\d{8})(?:-\\w+)?\\.(?:rows|json\\.gz(?:\\.\\w+\\.part)?)");
 
-  /** The datasets, by name and id, that a restore has filled. */
-  private record Restore(Moment at, Map<String, String> ids) {}
+  /** The datasets that a restore has filled, by the ids of the series that it filled them from. */
+  private record Restore(Map<String, Sighting> holders) {}
+
+  /** Another run has taken a backup's number. */
+  static final class OvertakenException extends IOException {
+    OvertakenException(String message) {
+      super(message);
+    }
+  }
 
   final ObjectStore store;
+  private volatile boolean hadBackups;
 
   public Repository(ObjectStore store) {
     this.store = store;
@@ -78,18 +93,30 @@ public final class Repository implements Closeable {
   }
 
   /** The backup that wrote an object, or 0 if it is a stranger's. */
-  private static int backupOf(String key) {
+  static int backupOf(String key) {
     Matcher own = OWN_KEY.matcher(key);
     return own.matches() ? Integer.parseInt(own.group(1)) : 0;
   }
 
   /** The backups' numbers, the newest first. */
   private List<Integer> backups() throws IOException {
-    return store.list(MANIFESTS).descendingKeySet().stream()
-        .filter(key -> key.endsWith(JSON_END))
-        .map(Repository::backupOf)
-        .filter(number -> number > 0)
-        .toList();
+    List<Integer> numbers =
+        store.list(MANIFESTS).descendingKeySet().stream()
+            .filter(key -> key.endsWith(JSON_END))
+            .map(Repository::backupOf)
+            .filter(number -> number > 0)
+            .toList();
+    if (!numbers.isEmpty()) {
+      hadBackups = true;
+    }
+    return numbers;
+  }
+
+  /** Fails if the store does not answer, or has vanished as an unmounted folder does. */
+  void requireInReach() throws IOException {
+    if (backups().isEmpty() && hadBackups) {
+      throw new IOException(store + " is no longer there");
+    }
   }
 
   /** 0 if there is none. */
@@ -99,24 +126,44 @@ public final class Repository implements Closeable {
 
   Manifest manifest(int backup) throws IOException {
     JsonNode tree = readJson(manifestKey(backup));
-    if (tree.path("format").asInt() != Manifest.FORMAT) {
-      throw new IOException(
-          "%s/%s has format %s, and this Gridfold reads format %d"
-              .formatted(store, manifestKey(backup), tree.path("format"), Manifest.FORMAT));
-    }
-    return JSON.treeToValue(tree, Manifest.class);
+    return switch (tree.path("format").asInt()) {
+      case 1 -> JSON.treeToValue(tree, FirstFormat.class).asManifest(backup);
+      case Manifest.FORMAT -> JSON.treeToValue(tree, Manifest.class);
+      default ->
+          throw new IOException(
+              "%s/%s has format %s, and this Gridfold reads formats up to %d"
+                  .formatted(store, manifestKey(backup), tree.path("format"), Manifest.FORMAT));
+    };
   }
 
   /** The newest manifest, or the newest of a cut. */
   public Manifest find(OptionalLong cut) throws IOException {
+    int newest = newestBackup();
+    return cut.isPresent()
+        ? find(one -> one.cut() == cut.getAsLong(), "no sound backup has cut " + cut.getAsLong())
+        : find(one -> one.number() >= newest, "the newest backup cannot be read");
+  }
+
+  public Manifest findByNumber(int backup) throws IOException {
+    return find(one -> one.number() == backup, "no sound backup has the number " + backup);
+  }
+
+  private Manifest find(Predicate<Manifest> wanted, String otherwise) throws IOException {
+    var cuts = new HashSet<Long>();
     var others = new ArrayList<String>();
     for (int backup : backups()) {
       try {
         Manifest manifest = manifest(backup);
-        if (cut.isPresent() ? manifest.cut() == cut.getAsLong() : others.isEmpty()) {
+        if (wanted.test(manifest)) {
           return manifest;
         }
-        others.add("--cut " + manifest.cut() + " is of " + manifest.madeAt());
+        others.add(
+            "--backup %d%s is of %s%s"
+                .formatted(
+                    backup,
+                    cuts.add(manifest.cut()) ? " or --cut " + manifest.cut() : "",
+                    manifest.madeAt(),
+                    manifest.isWhole() ? "" : ", and is not whole"));
       } catch (DamagedObjectException e) {
         others.add(String.valueOf(e.getMessage()));
       }
@@ -124,18 +171,27 @@ public final class Repository implements Closeable {
     throw new IOException(
         others.isEmpty()
             ? store + " holds no backup"
-            : (cut.isPresent()
-                    ? "no sound backup has cut " + cut.getAsLong()
-                    : "the newest backup cannot be read")
-                + ". Choose another:\n  "
-                + String.join("\n  ", others));
+            : otherwise + ". Choose another:\n  " + String.join("\n  ", others));
   }
 
-  /** Makes a backup whole, unless another run has been quicker. */
-  void commit(int backup, Manifest manifest) throws IOException {
-    requireUntaken(backup);
-    if (!store.putIfAbsent(manifestKey(backup), toBytes(manifest))) {
+  /**
+   * Ends a backup, unless another run has been quicker.
+   *
+   * @param added its new objects, which must all be in {@linkplain #note notes} by now
+   */
+  void commit(Manifest manifest, List<HourObject> added) throws IOException {
+    Predicate<HourObject> isThere = presence(manifest.number());
+    requireUntaken(manifest.number());
+    for (HourObject object : added) {
+      if (!isThere.test(object)) {
+        throw new IOException("%s has lost %s, which was just written".formatted(store, object));
+      }
+    }
+    if (!store.putIfAbsent(manifestKey(manifest.number()), toBytes(manifest))) {
       throw overtaken();
+    }
+    if (newestBackup() < manifest.number()) {
+      throw new IOException(store + " does not list the manifest that was just written");
     }
   }
 
@@ -146,74 +202,145 @@ public final class Repository implements Closeable {
   }
 
   private IOException overtaken() {
-    return new IOException(
+    return new OvertakenException(
         "another run has backed up to " + store + " meanwhile, and its backup stands");
   }
 
-  /** The sizes of all objects with readings, by their keys. */
-  Map<String, Long> objectSizes(int nextBackup) throws IOException {
+  /** Tells the objects that are listed at their full size, and are not being swept away. */
+  Predicate<HourObject> presence(int nextBackup) throws IOException {
     Map<String, Long> sizes = store.list(READINGS);
     if (nextBackup == 1 && sizes.keySet().stream().anyMatch(key -> backupOf(key) > 1)) {
       throw new IOException(
           store + " has lost its manifests. Put them back, or back up to another place");
     }
-    return sizes;
+    for (JsonNode sweep : notes(SWEEPS, nextBackup)) {
+      sweep.forEach(key -> sizes.remove(key.asString()));
+    }
+    return object -> sizes.getOrDefault(object.key(), -1L) >= object.bytes();
   }
 
   void note(int backup, FinishedPart part) throws IOException {
-    store.putIfAbsent(
-        String.format(Locale.ROOT, "%s/%08d-%s%s", PARTS, backup, randomName(), JSON_END),
-        toBytes(part));
+    note(PARTS, backup, part);
   }
 
-  /** Records which of a cluster's datasets, by name and id, a restore has filled. */
-  public void noteRestore(String cluster, Moment at, Map<String, String> ids) throws IOException {
+  private void note(String folder, int backup, Object value) throws IOException {
     store.putIfAbsent(
-        RESTORES + "/" + cluster + "/" + randomName() + JSON_END, toBytes(new Restore(at, ids)));
+        String.format(Locale.ROOT, "%s/%08d-%s%s", folder, backup, randomName(), JSON_END),
+        toBytes(value));
   }
 
-  /** The names that were restored into a cluster, and whose restored datasets are all gone. */
-  Set<String> restoredAndDeleted(String cluster, Service.Catalog catalog) throws IOException {
-    var gone = new HashSet<String>();
-    var present = new HashSet<String>();
-    for (String key : store.list(RESTORES + "/" + cluster).keySet()) {
-      if (key.endsWith(JSON_END)) {
-        Restore restore = JSON.treeToValue(readJson(key), Restore.class);
-        if (restore.at.leadsTo(catalog)) {
-          restore.ids.forEach((name, id) ->
-              (String.valueOf(catalog.ids().get(name)).equals(id) ? present : gone).add(name));
-        }
+  /** Records which of a cluster's datasets, being the ones of their names, some series fill. */
+  public void noteRestore(String cluster, Service.Catalog catalog, List<Series> restored)
+      throws IOException {
+    var state = new ClusterState(cluster, catalog);
+    var holders = new TreeMap<String, Sighting>();
+    for (Series series : restored) {
+      if (state.named(series.name()) instanceof Service.DatasetInfo dataset) {
+        holders.put(series.id(), state.sight(dataset));
       }
     }
-    gone.removeAll(present);
-    return gone;
+    store.putIfAbsent(
+        RESTORES + "/" + cluster + "/" + randomName() + JSON_END, toBytes(new Restore(holders)));
   }
 
-  /** What earlier tries at a backup have finished. A damaged note only costs its part's work. */
+  /** For each series, the datasets of a cluster that it was restored into. */
+  Function<Series, List<Sighting>> restores(String cluster, Consumer<String> onDamage)
+      throws IOException {
+    var restores = new ArrayList<Function<Series, Optional<Sighting>>>();
+    for (String key : store.list(RESTORES + "/" + cluster).keySet()) {
+      try {
+        if (key.endsWith(JSON_END)) {
+          restores.add(restore(cluster, readJson(key)));
+        }
+      } catch (DamagedObjectException e) {
+        onDamage.accept(e.getMessage() + ". This note of a restore is passed over.");
+      }
+    }
+    return series -> restores.stream().flatMap(one -> one.apply(series).stream()).toList();
+  }
+
+  private static Function<Series, Optional<Sighting>> restore(String cluster, JsonNode note) {
+    if (!note.has("holders")) {
+      var old = JSON.treeToValue(note, FirstFormat.Restore.class);
+      return series -> old.holderOf(series, cluster);
+    }
+    Map<String, Sighting> holders = JSON.treeToValue(note, Restore.class).holders;
+    return series -> Optional.ofNullable(holders.get(series.id()));
+  }
+
+  /** What tries at a backup have finished, but for those of the first format. */
   List<FinishedPart> finishedParts(int backup) throws IOException {
-    var parts = new ArrayList<FinishedPart>();
-    for (String key : store.list(PARTS).keySet()) {
+    return notes(PARTS, backup).stream()
+        .filter(note -> note.has("upTo"))
+        .map(note -> JSON.treeToValue(note, FinishedPart.class))
+        .toList();
+  }
+
+  /** A damaged one only costs some work again. */
+  private List<JsonNode> notes(String folder, int backup) throws IOException {
+    var notes = new ArrayList<JsonNode>();
+    for (String key : store.list(folder).keySet()) {
       try {
         if (backupOf(key) == backup && key.endsWith(JSON_END)) {
-          parts.add(JSON.treeToValue(readJson(key), FinishedPart.class));
+          notes.add(readJson(key));
         }
       } catch (DamagedObjectException _) {
-        store.delete(key);
+        // It goes when the backup is cleaned up after.
       }
     }
-    return parts;
+    return notes;
   }
 
-  /** Deletes the older manifests, and what the runs up to a backup wrote and no manifest needs. */
+  /**
+   * Deletes what tries at a backup have written and no finished part has, and says how many
+   * objects. One of those runs may still be under way. So the keys are announced before the notes
+   * are read, and {@link #commit} reads the announcements after its run's notes are written: either
+   * the objects are spared, or that run fails.
+   */
+  int sweep(int backup) throws IOException {
+    var spare = new TreeSet<>(store.list(READINGS).keySet());
+    spare.removeIf(key -> backupOf(key) != backup);
+    spare.removeAll(notedKeys(backup));
+    if (!spare.isEmpty()) {
+      note(SWEEPS, backup, spare);
+      spare.removeAll(notedKeys(backup));
+    }
+    requireUntaken(backup);
+    for (String key : spare) {
+      store.delete(key);
+    }
+    store.discardUploads(READINGS, key -> backupOf(key) == backup);
+    return spare.size();
+  }
+
+  private Set<String> notedKeys(int backup) throws IOException {
+    return finishedParts(backup).stream()
+        .flatMap(FinishedPart::allObjects)
+        .map(HourObject::key)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Deletes the manifests before the newest whole ones, and what the runs up to a backup wrote and
+   * no manifest needs.
+   */
   void cleanUp(int backup) throws IOException {
     var needed = new HashSet<String>();
-    for (int kept : backups().stream().limit(KEPT_MANIFESTS).toList()) {
-      needed.add(manifestKey(kept));
-      manifest(kept).objects().forEach(object -> needed.add(object.key()));
+    int whole = 0;
+    for (int kept : backups()) {
+      if (whole < KEPT_MANIFESTS) {
+        Manifest manifest = manifest(kept);
+        whole += manifest.isWhole() ? 1 : 0;
+        needed.add(manifestKey(kept));
+        manifest.objects().forEach(object -> needed.add(object.key()));
+      }
+    }
+    if (!needed.contains(manifestKey(backup))) {
+      throw new IOException(store + " no longer lists backup " + backup + " among its newest");
     }
     Predicate<String> isSpare =
         key -> backupOf(key) > 0 && backupOf(key) <= backup && !needed.contains(key);
-    for (String folder : List.of(MANIFESTS, PARTS, READINGS)) {
+    for (String folder : List.of(MANIFESTS, PARTS, SWEEPS, READINGS)) {
       for (String key : store.list(folder).keySet()) {
         if (isSpare.test(key)) {
           store.delete(key);
@@ -235,6 +362,9 @@ public final class Repository implements Closeable {
       return JSON.readTree(in.readAllBytes());
     } catch (NoSuchFileException | EOFException | ZipException | JacksonException _) {
       throw new DamagedObjectException(store + "/" + key + " is damaged");
+    } catch (IOException e) {
+      requireInReach();
+      throw new DamagedObjectException(String.valueOf(e.getMessage()), e);
     }
   }
 

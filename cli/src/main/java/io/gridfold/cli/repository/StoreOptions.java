@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -18,6 +19,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 public final class StoreOptions {
   private static final String ID = "aws_access_key_id";
   private static final String SECRET = "aws_secret_access_key";
+  private static final Pattern ODD_PREFIX = Pattern.compile("s3://.*(//[^/].*|/\\.\\.?(/.*)?)");
 
   @Option(
       names = "--endpoint",
@@ -48,7 +50,14 @@ public final class StoreOptions {
       if (endpoint != null && !endpoint.toString().matches("https?://.+")) {
         throw new IOException("--endpoint must begin with https:// or http://, but is " + endpoint);
       }
-      return new Repository(new S3Store(name, endpoint, region, credentials()));
+      var repository = new Repository(new S3Store(name, endpoint, region, credentials()));
+      if (ODD_PREFIX.matcher(name).matches() && repository.newestBackup() == 0) {
+        repository.close();
+        throw new IOException(
+            name
+                + " holds no backup, and none is begun under a prefix with //, /./ or /../, which some servers change. Give the name without");
+      }
+      return repository;
     }
     if (name.contains(":/") || endpoint != null || credentialsFile != null) {
       throw new IOException(

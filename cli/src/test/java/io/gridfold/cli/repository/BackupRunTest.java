@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Service;
+import io.gridfold.input.BackupReader;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.reading.Hours;
 import io.gridfold.reading.RowsBuilder;
@@ -51,6 +52,11 @@ class BackupRunTest {
   private Map<Integer, Long> fallen = Map.of();
   private Map<Long, Long> writers = Map.of(0L, 11L);
   private long cut;
+  private final BackupRig operator = new BackupRig();
+
+  BackupRunTest() {
+    operator.saysYes = true;
+  }
 
   @Test
   void aRunThatEndsAtAnyCallLosesNothingAndTheNextTopsItUp() throws IOException {
@@ -66,7 +72,10 @@ class BackupRunTest {
       callsLeft.set(calls);
       try {
         backUp(0);
-        break;
+        // A failure while cleaning up is only mentioned.
+        if (callsLeft.get() >= 0) {
+          break;
+        }
       } catch (IOException e) {
         assertTrue(e.getMessage().contains("No space left"), e.getMessage());
       } finally {
@@ -100,7 +109,7 @@ class BackupRunTest {
           }
           return new ByteArrayInputStream(bytes);
         };
-    new BackupRun(repository(), flaky, cluster, _ -> {}).run(3, 0, false);
+    new BackupRun(repository(), flaky, cluster, _ -> {}).run(order(0, false), operator);
     assertEquals(3, broken.get());
     assertEquals(cut, newest().cut());
     assertEquals(held(), restore());
@@ -112,7 +121,7 @@ class BackupRunTest {
     backUp(Long.MAX_VALUE);
     stored.removeFirst();
     fallen = Map.of(7, HOUR);
-    begin().run(3, Long.MAX_VALUE, true);
+    begin().run(order(Long.MAX_VALUE, true), operator);
     assertEquals(Set.of(1L, 2L), restore());
   }
 
@@ -171,7 +180,7 @@ class BackupRunTest {
     write(0, 1, 2);
     backUp(0);
     cluster = "second";
-    repository().noteRestore(cluster, new Moment(cut, 11), Map.of("speed", "1"));
+    noteRestore();
     returnToOlderFolders();
     exists = false;
     backUp(0);
@@ -183,7 +192,7 @@ class BackupRunTest {
     write(0, 1, 2);
     backUp(0);
     cluster = "second";
-    repository().noteRestore(cluster, new Moment(cut, 11), Map.of("speed", "1"));
+    noteRestore();
     stored.clear();
     exists = false;
     backUp(0);
@@ -197,7 +206,7 @@ class BackupRunTest {
     backUp(0);
     returnToOlderFolders();
     tags = declared("bus");
-    var made = begin().run(3, 0, false).manifest();
+    var made = begin().run(order(0, false), operator).manifest();
     assertEquals(
         List.of(declared("truck").text()),
         made.series().stream().filter(one -> !one.objects().isEmpty()).map(Series::tags).toList());
@@ -221,7 +230,7 @@ class BackupRunTest {
     Set<Long> first = held();
     write(2);
     assertTrue(
-        assertThrows(IOException.class, () -> slow.run(3, 0, false))
+        assertThrows(IOException.class, () -> slow.run(order(0, false), operator))
             .getMessage()
             .contains("another run"));
     assertEquals(first, restore());
@@ -381,10 +390,18 @@ class BackupRunTest {
         repository(), query -> new ByteArrayInputStream(stream(query)), cluster, _ -> {});
   }
 
+  private static BackupRun.Order order(long keepMillis, boolean full) {
+    return new BackupRun.Order(3, keepMillis, full, Set.of());
+  }
+
+  private void noteRestore() throws IOException {
+    var in = new ByteArrayInputStream(stream("part=1/1"));
+    repository().noteRestore(cluster, BackupReader.ofPart(in).catalog(), newest().series());
+  }
+
   private long backUp(long keepMillis) throws IOException {
     BackupRun run = begin();
-    run.run(3, keepMillis, false);
-    run.cleanUp();
+    run.run(order(keepMillis, false), operator);
     return run.fetchedRows();
   }
 

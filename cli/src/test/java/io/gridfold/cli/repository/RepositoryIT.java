@@ -13,6 +13,8 @@ import io.gridfold.cli.fixture.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -131,7 +133,8 @@ class RepositoryIT {
       assertFalse(result.err().contains("are whole"), result.err());
     }
     assertEquals(8 * 360, one.totals(0, "speed").get("count").asLong());
-    assertFails("--full", backup(three, fleet));
+    assertHas("fetched again", ok(backup(three, fleet)));
+    ok(restore(fleet, "--dry-run", "--merge"));
     ok(backup(three, fleet, "--full"));
     ok(restore(fleet, "--merge"));
     assertEquals(export(three, "speed"), export(one, "speed"));
@@ -183,6 +186,110 @@ class RepositoryIT {
   }
 
   @Test
+  void aRepositoryOfTheFirstFormatRestoresWholeAndTakesMore() throws Exception {
+    Path release = Path.of("src/test/repositories/0.5.0");
+    String folder = dir.resolve("0.5.0/repository").toString();
+    try (var paths = Files.walk(release)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, dir.resolve(release.getParent().relativize(path)));
+      }
+    }
+    var sent = new HashMap<String, List<String>>();
+    for (String name : List.of("speed", "noise")) {
+      sent.put(name, new ArrayList<>(Files.readAllLines(release.resolve(name + ".csv"))));
+    }
+    for (int round = 1; round <= 2; round++) {
+      ok(restore(folder, "--no-retention"));
+      for (String name : sent.keySet()) {
+        assertEquals(sent.get(name).stream().sorted().toList(), export(one, name));
+      }
+      sent.get("noise").add("late,2016-05-30T01:00:00.001Z,30.2,-97.7," + round);
+      one.write(0, "noise", Samples.HEADER + sent.get("noise").getLast() + "\n");
+      ok(backup(one, folder, "--keep=forever"));
+      deleteDatasets();
+    }
+    ok(restore(folder, "--cut=7"));
+    assertEquals(30, one.totals(0, "speed").get("count").asLong());
+  }
+
+  @Test
+  void aDeletedDatasetIsRestoredOnlyOnRequestUntilItIsPurged() throws Exception {
+    String folder = dir.resolve("deleted").toString();
+    one.write(0, "speed", day(720));
+    ok(backup(one, folder, "--keep=forever"));
+    deleteDatasets();
+    assertHas("--purge speed", ok(backup(one, folder, "--keep=forever")));
+    String series = ok(restore(folder)).replaceAll("(?s).*--series (\\S+).*", "$1");
+    assertEquals(0, one.json(0, "/v1/datasets").get("datasets").size());
+    ok(restore(folder, "--dataset=speed", "--as=study"));
+    assertEquals(720, one.totals(0, "study").get("count").asLong());
+
+    Result asked = backup(one, folder, "--keep=forever", "--purge=speed");
+    assertFails("nothing was done", asked);
+    assertHas("up to 720 readings of the deleted speed", asked.out());
+    ok(restore(folder, "--series=" + series));
+    assertEquals(export(one, "study"), export(one, "speed"));
+    assertFails("has none named speed", backup(one, folder, "--keep=forever", "--purge=speed"));
+    deleteDatasets();
+    ok(backup(one, folder, "--keep=forever", "--purge=speed", "--yes"));
+    assertFails("--series must name", restore(folder, "--series=" + series));
+  }
+
+  @Test
+  void theNewestClustersTagsWinAndOlderOnesThatDoNotFitCanBeHad() throws Exception {
+    String folder = dir.resolve("retagged").toString();
+    String header = "sensor,time,lat,lon,value,class,heading,bearing\n";
+    String reading = "a,2016-05-30T03:00:00Z,1,2,";
+    String tags = "{\"class\": [\"car\", \"truck\"], \"%s\": \"angle\"}";
+    change(three, "PUT", "/v1/datasets/speed/tags", tags.formatted("heading"));
+    three.write(0, "speed", header + reading + "3,car,10,\n" + reading + "4,car,20,\n");
+    ok(backup(three, folder));
+    change(one, "PUT", "/v1/datasets/speed/tags", tags.formatted("bearing"));
+    one.write(0, "speed", header + reading + "3,truck,,30\n");
+    ok(backup(one, folder));
+    String series = ok(restore(folder, "--as=both")).replaceAll("(?s).*--series (\\S+).*", "$1");
+    assertEquals(
+        List.of("3,truck,30", "4,car,", "value,class,bearing"),
+        export(one, "both").stream().map(line -> line.split(",", 5)[4]).toList());
+    ok(restore(folder, "--series=" + series, "--as=older"));
+    assertEquals(export(three, "speed"), export(one, "older"));
+  }
+
+  @Test
+  void eachBackupOfAnIdleClusterCanBeChosen() throws Exception {
+    String folder = dir.resolve("idle").toString();
+    one.write(0, "speed", day(10));
+    ok(backup(one, folder, "--keep=forever"));
+    change(one, "PUT", "/v1/datasets/speed/retention", "{\"retention\": \"30d\"}");
+    ok(backup(one, folder, "--keep=forever"));
+    Result shortened = backup(one, folder, "--keep=40d", "--yes");
+    ok(restore(folder, "--backup=2", "--as=before"));
+    assertEquals(10, one.totals(0, "before").get("count").asLong());
+    assertHas("up to 10 readings of speed", shortened.succeeded());
+  }
+
+  @Test
+  void aDryRunFailsWhereTheRestoreWould() throws Exception {
+    String folder = dir.resolve("dry").toString();
+    change(one, "PUT", "/v1/datasets/speed/tags", "{\"heading\": \"angle\"}");
+    one.write(0, "speed", day(10));
+    ok(backup(one, folder));
+    change(one, "PUT", "/v1/datasets/other/tags", "{\"bearing\": \"angle\"}");
+    assertFails("do not fit", restore(folder, "--dry-run", "--merge", "--as=other"));
+    assertFails("name must match", restore(folder, "--dry-run", "--as=March 2026"));
+    long intoTheHour = System.currentTimeMillis() - DAY_MILLIS - HOUR / 6;
+    change(one, "PUT", "/v1/datasets/brief?retention=" + intoTheHour + "ms", null);
+    assertFails("nothing would be stored", restore(folder, "--dry-run", "--merge", "--as=brief"));
+  }
+
+  @Test
+  void noRepositoryIsBegunUnderAPrefixThatServersChange() throws Exception {
+    for (String prefix : List.of("/fleet", "nightly//fleet", "nightly/../fleet")) {
+      assertFails("which some servers change", backup(one, "s3://backups/" + prefix));
+    }
+  }
+
+  @Test
   void badPartsAndCutsAreRefused() throws Exception {
     one.write(0, "speed", day(10));
     for (String query :
@@ -225,7 +332,7 @@ class RepositoryIT {
   void s3TakesPiecesAndLetsOneOfTwoWritersWin() throws Exception {
     try (var store = s3.store("s3://backups/plain/");
         var client = s3.client()) {
-      byte[] piece = new byte[ObjectStore.Upload.LEAST_PIECE_BYTES];
+      byte[] piece = new byte[ObjectStore.Upload.PIECE_BYTES];
       try (var upload = store.upload("some/large")) {
         upload.append(piece);
         upload.finish(new byte[] {1, 2});
@@ -278,7 +385,7 @@ class RepositoryIT {
     command.command().addAll(List.of(options));
     command.environment().keySet().removeIf(variable -> variable.startsWith("AWS_"));
     if (repository.contains(S3Store.SCHEME)) {
-      command.command().add("--endpoint=" + s3.endpoint());
+      command.command().addAll(List.of("--endpoint=" + s3.endpoint(), "--region=us-east-1"));
       command
           .environment()
           .putAll(

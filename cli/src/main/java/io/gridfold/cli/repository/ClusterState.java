@@ -1,0 +1,57 @@
+package io.gridfold.cli.repository;
+
+import io.gridfold.api.Service;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster's datasets at one cut. */
+final class ClusterState {
+  final String cluster;
+  final Service.Catalog catalog;
+  final Moment moment;
+  private final Map<Integer, Service.DatasetInfo> byId = new HashMap<>();
+
+  ClusterState(String cluster, Service.Catalog catalog) {
+    this.cluster = cluster;
+    this.catalog = catalog;
+    moment = Moment.of(catalog);
+    catalog.datasets().forEach(dataset -> byId.put(idOf(dataset), dataset));
+  }
+
+  /** The number of the last fall of a dataset's horizon, or 0. */
+  static int lastFall(Service.DatasetInfo dataset) {
+    return dataset.fallenHorizons().keySet().stream().reduce(0, Math::max);
+  }
+
+  /** Of the readings that a dataset had just after a fall, it has dropped those before this. */
+  static long droppedBefore(Service.DatasetInfo dataset, int fall) {
+    return dataset.fallenHorizons().entrySet().stream()
+        .filter(later -> later.getKey() > fall)
+        .map(Map.Entry::getValue)
+        .reduce(dataset.horizonMillis(), Math::max);
+  }
+
+  int idOf(Service.DatasetInfo dataset) {
+    return Objects.requireNonNull(catalog.ids().get(dataset.name()));
+  }
+
+  Sighting sight(Service.DatasetInfo dataset) {
+    return new Sighting(cluster, moment, idOf(dataset), lastFall(dataset));
+  }
+
+  /** Whether it is of this history, which then knows whether the dataset has been deleted. */
+  boolean knows(Sighting sighting) {
+    return sighting.cluster().equals(cluster) && sighting.at().leadsTo(catalog);
+  }
+
+  /** The very dataset that was seen. Null if that is deleted, or of another history. */
+  Service.@Nullable DatasetInfo find(Sighting sighting) {
+    return knows(sighting) ? byId.get(sighting.id()) : null;
+  }
+
+  Service.@Nullable DatasetInfo named(String name) {
+    return byId.get(catalog.ids().get(name));
+  }
+}

@@ -1,0 +1,73 @@
+package io.gridfold.cli.repository;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** A manifest as release 0.5.0 wrote it, when a series had no id of its own. */
+record FirstFormat(
+    int format,
+    String cluster,
+    long cut,
+    long writer,
+    String madeAt,
+    long keepMillis,
+    List<OldSeries> series) {
+  record OldSeries(
+      String cluster,
+      Moment savedAt,
+      int id,
+      String name,
+      long retentionMillis,
+      String tags,
+      int lastFall,
+      List<OldObject> objects) {}
+
+  record OldObject(String key, long hour, long bytes, long rows, long fromMillis) {}
+
+  /** A restore's note, with the ids of the datasets that it filled, by their names. */
+  record Restore(Moment at, Map<String, String> ids) {
+    /** It filled them from the series of those names, but not from one that was begun later. */
+    Optional<Sighting> holderOf(Series series, String cluster) {
+      Sighting source = series.source();
+      return Optional.ofNullable(ids.get(series.name()))
+          .map(Integer::parseInt)
+          .filter(id -> !source.cluster().equals(cluster) || source.id() <= id)
+          .filter(_ -> series.id().startsWith(MARK))
+          // It does not say which falls came before it, so none counts against the series.
+          .map(id -> new Sighting(cluster, at, id, Integer.MAX_VALUE));
+    }
+  }
+
+  /** Begins the ids of the series that were begun in this format. */
+  private static final String MARK = "v1-";
+
+  Manifest asManifest(int number) {
+    var all = new ArrayList<Series>();
+    var seen = new HashMap<String, Integer>();
+    for (OldSeries old : series) {
+      // Two histories of one cluster may have the same dataset.
+      String dataset = old.cluster + "/" + old.id + "/" + old.name;
+      var source = new Sighting(old.cluster, old.savedAt, old.id, old.lastFall);
+      all.add(
+          new Series(
+              MARK + Series.idFrom(dataset + "/" + seen.merge(dataset, 1, Integer::sum)),
+              old.name,
+              source,
+              List.of(source),
+              false,
+              old.retentionMillis,
+              old.tags,
+              old.objects.stream()
+                  .map(one ->
+                      new HourObject(
+                          one.key, one.hour, one.bytes, one.rows, one.fromMillis, old.lastFall))
+                  .toList()));
+    }
+    return new Manifest(
+        Manifest.FORMAT, number, cluster, cut, writer, madeAt, keepMillis, all, "", Set.of());
+  }
+}

@@ -1,0 +1,102 @@
+package io.gridfold.cli.repository;
+
+import io.gridfold.api.Service;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What one backup does about damaged objects. One whose readings the cluster still holds is
+ * replaced. Any other may be their only copy, so it stays until the operator gives it up.
+ *
+ * @param damage by the objects' keys
+ */
+record Mending(Map<String, DamagedObjectException> damage, Consumer<String> notes) {
+  /** What to fetch again. An earlier backup has done so for the objects that are {@code known}. */
+  Set<Fetcher.Place> places(List<Series> all, ClusterState state, Set<String> known) {
+    return all.stream()
+        .filter(series -> state.find(series.source()) != null)
+        .flatMap(series ->
+            series.objects().stream()
+                .filter(object -> isDamaged(object) && !known.contains(object.key()))
+                .map(object -> new Fetcher.Place(series.name(), object.hour())))
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Takes out the damaged objects whose readings have all been fetched again.
+   *
+   * @param fetched objects with all that the cluster holds of their hours, by their datasets' ids
+   */
+  List<Series> withoutReplaced(
+      List<Series> all, ClusterState state, Map<Integer, List<HourObject>> fetched) {
+    return without(
+        all,
+        (series, object) ->
+            state.find(series.source()) instanceof Service.DatasetInfo dataset
+                && isReplaced(
+                    object, dataset, fetched.getOrDefault(series.source().id(), List.of())),
+        "Its readings were fetched again.");
+  }
+
+  private static boolean isReplaced(
+      HourObject object, Service.DatasetInfo dataset, List<HourObject> fetched) {
+    long rows =
+        fetched.stream()
+            .filter(one -> one.hour() == object.hour())
+            .mapToLong(HourObject::rows)
+            .sum();
+    // A cluster also lacks readings whose loss was accepted, which only their number shows.
+    return object.keptFromMillis() >= ClusterState.droppedBefore(dataset, object.lastFall())
+        && (object.fromMillis() > 0 || rows >= object.rows());
+  }
+
+  /** Gives up all the damaged objects. */
+  List<Series> withoutDamaged(List<Series> all, BackupRun.Operator operator) {
+    List<HourObject> unreadable = damagedIn(all).filter(one -> damageOf(one).mayPass()).toList();
+    if (!unreadable.isEmpty()) {
+      operator.confirmGivingUp(unreadable);
+    }
+    return without(all, (_, _) -> true, "This backup has only what the cluster still holds of it.");
+  }
+
+  /** Names the damaged objects that are left, and gives their keys. */
+  Set<String> report(List<Series> all) {
+    damagedIn(all).forEach(object -> notes.accept(damageOf(object).getMessage() + "."));
+    return damagedIn(all).map(HourObject::key).collect(Collectors.toSet());
+  }
+
+  private List<Series> without(List<Series> all, BiPredicate<Series, HourObject> goes, String why) {
+    var left = new ArrayList<Series>();
+    for (Series series : all) {
+      var objects = new ArrayList<HourObject>();
+      for (HourObject object : series.objects()) {
+        if (isDamaged(object) && goes.test(series, object)) {
+          notes.accept(damageOf(object).getMessage() + ". " + why);
+        } else {
+          objects.add(object);
+        }
+      }
+      left.add(series.with(objects));
+    }
+    return left;
+  }
+
+  private Stream<HourObject> damagedIn(List<Series> all) {
+    return all.stream().flatMap(series -> series.objects().stream()).filter(this::isDamaged);
+  }
+
+  private boolean isDamaged(HourObject object) {
+    return damage.containsKey(object.key());
+  }
+
+  private DamagedObjectException damageOf(HourObject object) {
+    return Objects.requireNonNull(damage.get(object.key()));
+  }
+}

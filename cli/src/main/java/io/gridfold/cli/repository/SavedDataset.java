@@ -1,0 +1,100 @@
+package io.gridfold.cli.repository;
+
+import io.gridfold.api.Service;
+import io.gridfold.reading.Tag;
+import io.gridfold.reading.Tags;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The series of one name that a restore makes one dataset of. Where they disagree, about the
+ * retention, a tag or a reading's tags, the newest has its way.
+ */
+public final class SavedDataset {
+  /**
+   * An object to load. Since a stored reading keeps its tags, those of one hour must be loaded
+   * layer by layer, the lowest first.
+   *
+   * @param tags what its rows' codes mean
+   */
+  public record Item(HourObject object, Tags tags, int layer) {}
+
+  /** The newest hour first, and its lowest layer. */
+  public static final Comparator<Item> ORDER =
+      Comparator.comparingLong((Item item) -> -item.object.hour()).thenComparingInt(Item::layer);
+
+  /** Objects that agree in this cannot have one reading with different tags. */
+  private record Origin(String series, int backup, int lastFall) {}
+
+  private record Layer(Origin origin, int number) {}
+
+  private final Series newest;
+  private final List<Item> items = new ArrayList<>();
+  private final List<Series> unfit = new ArrayList<>();
+  private Tags tags;
+
+  /** Takes series in their manifest's order, and loads only the objects that are wanted. */
+  public static List<SavedDataset> allOf(List<Series> all, Predicate<HourObject> wanted) {
+    return all.stream()
+        .collect(Collectors.groupingBy(Series::name, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(named -> new SavedDataset(named, wanted))
+        .toList();
+  }
+
+  private SavedDataset(List<Series> all, Predicate<HourObject> wanted) {
+    newest =
+        all.reversed().stream().filter(one -> !one.deleted()).findFirst().orElse(all.getLast());
+    tags = Tags.parse(newest.tags());
+    boolean isTagged = all.stream().anyMatch(series -> !series.tags().isEmpty());
+    var layers = new HashMap<Long, Layer>();
+    for (Series series :
+        all.reversed().stream().sorted(Comparator.comparing(Series::deleted)).toList()) {
+      Tags own = Tags.parse(series.tags());
+      List<HourObject> objects = series.objects().reversed().stream().filter(wanted).toList();
+      for (HourObject object : objects) {
+        var origin = new Origin(series.id(), Repository.backupOf(object.key()), object.lastFall());
+        Layer layer =
+            layers.merge(
+                object.hour(),
+                new Layer(origin, 0),
+                (last, _) ->
+                    last.origin.equals(origin) ? last : new Layer(origin, last.number + 1));
+        items.add(new Item(object, own, isTagged ? layer.number : 0));
+      }
+      if (!objects.isEmpty()) {
+        own.list().forEach(this::addIfItFits);
+        if (!tags.includes(own)) {
+          unfit.add(series);
+        }
+      }
+    }
+  }
+
+  private void addIfItFits(Tag tag) {
+    try {
+      tags = tags.joinedWith(Tags.of(List.of(tag)));
+    } catch (IllegalArgumentException _) {
+      // Its series is then named as unfit.
+    }
+  }
+
+  public Service.DatasetInfo info() {
+    return new Service.DatasetInfo(newest.name(), newest.retentionMillis(), 0, tags);
+  }
+
+  public List<Item> items() {
+    return items;
+  }
+
+  /** The older series with tags that one dataset cannot have beside the newer ones'. */
+  public List<Series> unfit() {
+    return unfit;
+  }
+}

@@ -1,0 +1,68 @@
+package io.gridfold.cli.repository;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * One backup's check of the objects that it builds on. Each reads a share, and the next goes on
+ * where it ended. They go by the random ends of the keys, so that an object's turn does not depend
+ * on its age.
+ *
+ * @param damage by the objects' keys
+ */
+record Scrub(Map<String, DamagedObjectException> damage, String checkedUpTo) {
+  private static final int BACKUPS_A_ROUND = 30;
+  private static final long LEAST_BYTES = 1L << 30;
+
+  /** How many bytes of these one backup reads, give or take an object. */
+  static long shareOf(List<HourObject> objects) {
+    return Math.max(
+        LEAST_BYTES, objects.stream().mapToLong(HourObject::bytes).sum() / BACKUPS_A_ROUND);
+  }
+
+  /** Also looks for all objects in the listing, and reads those that the last found damaged. */
+  static Scrub after(
+      Manifest last,
+      Repository repository,
+      List<HourObject> objects,
+      Predicate<HourObject> isThere,
+      long bytes)
+      throws IOException {
+    var damage = new TreeMap<String, DamagedObjectException>();
+    var chosen = new ArrayList<HourObject>();
+    String upTo = last.checkedUpTo();
+    long leftBytes = bytes;
+    Comparator<HourObject> order =
+        Comparator.comparing((HourObject one) -> turnOf(one).compareTo(last.checkedUpTo()) <= 0)
+            .thenComparing(Scrub::turnOf);
+    for (HourObject object : objects.stream().sorted(order).toList()) {
+      if (!isThere.test(object)) {
+        damage.put(object.key(), new DamagedObjectException(object + ", is missing or cut short"));
+      } else if (leftBytes > 0) {
+        chosen.add(object);
+        leftBytes -= object.bytes();
+        upTo = turnOf(object);
+      } else if (last.damaged().contains(object.key())) {
+        chosen.add(object);
+      }
+    }
+    var reader = new ObjectReader(repository, chosen);
+    for (HourObject object : chosen) {
+      try {
+        reader.checkNext();
+      } catch (DamagedObjectException e) {
+        damage.put(object.key(), e);
+      }
+    }
+    return new Scrub(damage, upTo);
+  }
+
+  private static String turnOf(HourObject object) {
+    return object.key().substring(object.key().lastIndexOf('-') + 1);
+  }
+}

@@ -1,0 +1,214 @@
+package io.gridfold.cli.repository;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.cli.repository.MadeUpCluster.Reading;
+import java.io.IOException;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of the readings that only a repository holds. */
+class ArchiveTest extends BackupRig {
+  private Reading old;
+  private Reading recent;
+
+  /** Leaves a repository that alone has the old reading. */
+  private void archive() throws IOException {
+    old = cluster.write("speed", 100);
+    recent = cluster.write("speed", 1);
+    backUp(400);
+    cluster.retain("speed", 30);
+    backUp(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletingANewClustersOwnDatasetSparesTheLostClusters(boolean backupBetween)
+      throws IOException {
+    archive();
+    cluster = new MadeUpCluster();
+    cluster.write("speed", 1);
+    backUp(400);
+    cluster.delete("speed");
+    if (backupBetween) {
+      backUp(400);
+    }
+    restore("speed", true);
+    backUp(400);
+    assertTrue(restorable().keySet().containsAll(Set.of(old, recent)));
+  }
+
+  @Test
+  void aNamesakesRetentionDoesNotAgeTheLostClusters() throws IOException {
+    old = cluster.write("speed", 100);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    cluster.retain("speed", 1);
+    backUp(0);
+    assertEquals(Set.of(old), restorable().keySet());
+  }
+
+  @Test
+  void aForgottenKeepAsksJustAfterARetentionWasSet() throws IOException {
+    old = cluster.write("speed", 100);
+    backUp(400);
+    cluster.retain("speed", 30);
+    assertThrows(IllegalStateException.class, () -> backUp(0));
+    assertEquals(Set.of(old), kept());
+  }
+
+  @Test
+  void aLossThatArisesAfterTheQuestionIsAskedAboutToo() throws IOException {
+    cluster.write("speed", 100);
+    backUp(400);
+    saysYes = true;
+    beforeStream =
+        _ -> {
+          if (questions == 1 && saysYes) {
+            saysYes = false;
+            cluster.delete("speed");
+          }
+        };
+    assertThrows(IllegalStateException.class, () -> backUp(0));
+    assertEquals(1, kept().size());
+  }
+
+  @Test
+  void anOldRestoreDoesNotCountAgainstALaterDataset() throws IOException {
+    cluster.write("speed", 1);
+    backUp(400);
+    cluster = new MadeUpCluster();
+    restore("speed", true);
+    cluster.delete("speed");
+    archive();
+    MadeUpCluster older = cluster.copy();
+    Reading lost = cluster.write("speed", 0);
+    backUp(400);
+    cluster = older;
+    backUp(400);
+    assertEquals(Set.of(old, recent, lost), restorable().keySet());
+  }
+
+  @Test
+  void aDeletedDatasetStaysOutOfAPlainRestoreUntilItIsPurged() throws IOException {
+    archive();
+    cluster.delete("speed");
+    Reading later = cluster.write("speed", 0);
+    saysYes = true;
+    for (int night = 0; night < 8; night++) {
+      backUp(400);
+    }
+    assertEquals(Set.of(old, recent, later), kept());
+    assertEquals(Set.of(later), restorable().keySet());
+    saysYes = false;
+    assertThrows(IllegalStateException.class, () -> backUp(400, false, "speed"));
+    saysYes = true;
+    assertTrue(backUp(400, false, "speed"));
+    assertEquals(Set.of(later), kept());
+    assertThrows(IllegalArgumentException.class, () -> backUp(400, false, "speed"));
+    for (int night = 0; night < 6; night++) {
+      backUp(400);
+    }
+    assertEquals(1, store.keys(".rows").size());
+  }
+
+  @Test
+  void aDeletedDatasetAgesByTheKeep() throws IOException {
+    cluster.write("speed", 500);
+    old = cluster.write("speed", 100);
+    cluster.retain("other", 30);
+    backUp(400);
+    cluster.delete("speed");
+    backUp(400);
+    assertEquals(Set.of(old), kept());
+  }
+
+  @Test
+  void aDatasetThatIsDeletedByMistakeAndRestoredKeepsItsArchive() throws IOException {
+    archive();
+    cluster.delete("speed");
+    restore("speed", true);
+    backUp(400);
+    assertEquals(Set.of(old, recent), restorable().keySet());
+  }
+
+  @Test
+  void aDatasetThatIsMadeAgainGetsNothingThoughABackupMetTheClusterEmpty() throws IOException {
+    cluster.write("speed", 1);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    backUp(0);
+    restore("speed", true);
+    assertRemadeDatasetGetsNothing();
+  }
+
+  @Test
+  void norAfterARestoreThatLeftNoNote() throws IOException {
+    cluster.write("speed", 1);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    restore("speed", false);
+    backUp(0);
+    assertRemadeDatasetGetsNothing();
+  }
+
+  @Test
+  void norIfTheNoteIsDamaged() throws IOException {
+    cluster.write("speed", 1);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    restore("speed", true);
+    store.objects.put(store.keys("restores/").getFirst(), new byte[3]);
+    backUp(0);
+    assertRemadeDatasetGetsNothing();
+  }
+
+  private void assertRemadeDatasetGetsNothing() throws IOException {
+    cluster.delete("speed");
+    cluster.write("speed", 0);
+    backUp(0);
+    assertEquals(cluster.readings(), restorable(), "the deleted readings are back");
+  }
+
+  @Test
+  void aFailedBackupsPartsBringNoDroppedReadingBack() throws IOException {
+    cluster.write("speed", 100);
+    cluster.write("speed", 1);
+    killBackup(0, "manifests");
+    cluster.retain("speed", 30);
+    cluster.retain("speed", 0);
+    cluster.write("speed", 100);
+    backUp(0);
+    assertEquals(cluster.readings(), restorable());
+  }
+
+  @Test
+  void norDoesAKeepThatIsShorterThanItsAge() throws IOException {
+    cluster.write("speed", 100);
+    old = cluster.write("speed", 35);
+    backUp(40);
+    cluster.retain("speed", 30);
+    cluster.retain("speed", 0);
+    backUp(40);
+    assertEquals(Set.of(old), kept());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bearing", "heading:north", "a:x,b:x,c:x"})
+  void tagsThatDoNotFitAnOlderClustersStillRestore(String tags) throws IOException {
+    cluster.declare("speed", "heading,class:car");
+    old = cluster.write("speed", 10);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    cluster.declare("speed", tags);
+    recent = cluster.write("speed", 0);
+    backUp(0);
+    assertEquals(cluster.readings().get(recent), restorable().get(recent));
+    assertEquals(
+        Set.of(tags.startsWith("a:") ? "heading:359" : "class:car"), restorable().get(old));
+  }
+}

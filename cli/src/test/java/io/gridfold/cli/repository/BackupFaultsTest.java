@@ -1,0 +1,221 @@
+package io.gridfold.cli.repository;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.ledger.Dataset;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups while the cluster or the store misbehaves. */
+class BackupFaultsTest extends BackupRig {
+  @Test
+  void aBackupThatOutlivesAReturnToOlderFoldersFails() throws IOException {
+    cluster.write("speed", 1);
+    MadeUpCluster older = cluster.copy();
+    IntStream.range(0, 5).forEach(_ -> cluster.write("speed", 0));
+    backUp(0);
+    IntStream.range(0, 10).forEach(_ -> older.write("speed", 0));
+    beforeStream = query -> cluster = query.contains("since") ? older : cluster;
+    assertThrows(IOException.class, () -> backUp(0));
+    backUp(0);
+    assertTrue(restorable().keySet().containsAll(older.readings().keySet()));
+  }
+
+  @Test
+  void aBackupEndsThoughNoCutIsHeldForASecondPart() throws IOException {
+    var hours = new AtomicInteger();
+    beforeStream = _ -> cluster.write("speed", hours.incrementAndGet() / 24.0);
+    backUp(0);
+    assertEquals(cluster.readings(), restorable());
+    assertEquals(cluster.catalog().cut(), newest().cut());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flipped", "missing", "unreadable"})
+  void aBackupMendsWhatTheClusterStillHolds(String damage) throws IOException {
+    cluster.write("speed", 10);
+    cluster.write("noise", 10);
+    backUp(0);
+    String key = store.keys("/speed/").getFirst();
+    switch (damage) {
+      case "flipped" -> store.flip(key);
+      case "missing" -> store.objects.remove(key);
+      default -> failReadsOf(key);
+    }
+    backUp(0);
+    assertEquals(cluster.readings(), restorable());
+    assertEquals(2, newest().objects().count());
+  }
+
+  @Test
+  void theSharesThatBackupsReadComeRoundToEveryObject() throws IOException {
+    IntStream.range(0, 5).forEach(day -> cluster.write("speed", day));
+    backUp(0);
+    store.keys(".rows").forEach(store::flip);
+    var found = new ArrayList<String>();
+    String upTo = "";
+    for (int night = 0; night < 10; night++) {
+      var last = new Manifest(2, 1, "", 0, 0, "", 0, List.of(), upTo, Set.of());
+      Scrub scrub =
+          Scrub.after(last, new Repository(store), newest().objects().toList(), _ -> true, 1);
+      assertEquals(1, scrub.damage().size());
+      found.addAll(scrub.damage().keySet());
+      upTo = scrub.checkedUpTo();
+    }
+    assertEquals(store.keys(".rows"), found.stream().limit(5).sorted().toList());
+    assertEquals(found.subList(0, 5), found.subList(5, 10));
+  }
+
+  @Test
+  void backupsThatAreNotWholeDeleteNothingAndDoNotCount() throws IOException {
+    cluster.write("speed", 1);
+    backUp(400);
+    String key = onlyCopy();
+    byte[] bytes = store.objects.remove(key);
+    for (int night = 0; night < 8; night++) {
+      assertFalse(backUp(400, false));
+    }
+    assertEquals(10, store.keys("manifests/").size());
+    store.objects.put(key, bytes);
+    backUp(400);
+    assertEquals(11, store.keys("manifests/").size());
+    assertEquals(2, kept().size());
+  }
+
+  @Test
+  void anOnlyCopyThatCannotBeReadIsGivenUpOnlyOnTheOperatorsWord() throws IOException {
+    failReadsOf(onlyCopy());
+    assertThrows(IllegalStateException.class, () -> backUp(400, true));
+    saysYes = true;
+    assertTrue(backUp(400, true));
+    assertEquals(Set.of(), kept());
+  }
+
+  @Test
+  void aFailedReadIsTheObjectsFaultOnlyWhileTheStoreAnswers() throws IOException {
+    failReadsOf(onlyCopy());
+    List<HourObject> objects = newest().objects().toList();
+    Executable read = () -> new ObjectReader(new Repository(store), objects).next(_ -> {});
+    assertThrows(DamagedObjectException.class, read);
+    store.fault =
+        (_, _) -> {
+          throw new IOException("no answer");
+        };
+    assertEquals(IOException.class, assertThrows(IOException.class, read).getClass());
+  }
+
+  @Test
+  void anUnreadableManifestHidesNoEarlierOne() throws IOException {
+    backUp(0);
+    Manifest first = newest();
+    cluster.write("speed", 1);
+    backUp(0);
+    failReadsOf(store.keys("manifests/").getLast());
+    assertEquals(first, new Repository(store).find(OptionalLong.of(first.cut())));
+    assertThrows(IOException.class, this::newest);
+  }
+
+  @Test
+  void anEarlierRunsDamagedPartIsFetchedAgain() throws IOException {
+    cluster.write("speed", 1);
+    killBackup(0, "manifests");
+    store.keys(".rows").forEach(store::flip);
+    backUp(0);
+    assertEquals(cluster.readings(), restorable());
+  }
+
+  @Test
+  void whatAKilledRunLeftDoesNotFillTheStoreForGood() throws IOException {
+    cluster.write("speed", 1);
+    killBackup(0, "parts");
+    leaveRoomForOneObject();
+    assertThrows(IOException.class, () -> backUp(0));
+    backUp(0);
+    assertEquals(cluster.readings(), restorable());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"parts", "manifests"})
+  void aRunBesideOneThatMakesRoomFailsOrIsSpared(String pausedAt) throws IOException {
+    cluster.write("speed", 1);
+    store.fault =
+        (verb, key) -> {
+          if (verb.equals("write") && key.startsWith(pausedAt)) {
+            leaveRoomForOneObject();
+            cluster.write("speed", 1);
+            assertThrows(IOException.class, () -> backUp(0));
+          }
+        };
+    if (pausedAt.equals("parts")) {
+      assertThrows(IOException.class, () -> backUp(0));
+      assertEquals(List.of(), store.keys("manifests/"));
+    } else {
+      backUp(0);
+      assertEquals(1, kept().size());
+      store.fault = MemoryStore.Fault.NONE;
+    }
+    backUp(0);
+    assertEquals(cluster.readings(), restorable());
+  }
+
+  @Test
+  void allPiecesOfAnUploadButTheLastAreEqual() throws IOException {
+    try (var writer = new ObjectWriter(store, 1, "speed", 0)) {
+      for (int mebibytes : new int[] {3, 11, 2}) {
+        writer.add(new byte[mebibytes << 20], 1);
+      }
+      assertEquals(16 << 20, store.objects.get(writer.finish(0).key()).length);
+    }
+    assertEquals(List.of(5 << 20, 5 << 20, 5 << 20), store.appendedBytes);
+  }
+
+  @Test
+  void theMostDatasetsWithTheLongestTagsAreBackedUp() throws IOException {
+    String tags =
+        IntStream.range(0, 127)
+            .mapToObj(name -> "k".repeat(64) + ":n" + "%063d".formatted(name))
+            .collect(Collectors.joining(","));
+    IntStream.range(0, Dataset.MAX_COUNT).forEach(number -> cluster.declare("d" + number, tags));
+    backUp(0);
+    assertEquals(tags, newest().series().get(Dataset.MAX_COUNT - 1).tags());
+  }
+
+  /** The key of an object whose reading the cluster has dropped. */
+  private String onlyCopy() throws IOException {
+    cluster.write("noise", 100);
+    backUp(400);
+    cluster.retain("noise", 30);
+    return store.keys("/noise/").getFirst();
+  }
+
+  private void failReadsOf(String unreadable) {
+    store.fault =
+        (verb, key) -> {
+          if (verb.equals("read") && key.equals(unreadable)) {
+            throw new IOException("Input/output error");
+          }
+        };
+  }
+
+  private void leaveRoomForOneObject() {
+    store.fault =
+        (verb, key) -> {
+          if (verb.equals("write") && key.endsWith(".rows") && !store.keys(".rows").isEmpty()) {
+            throw new IOException("No space left on device");
+          }
+        };
+  }
+}

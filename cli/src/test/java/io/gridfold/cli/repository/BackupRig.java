@@ -1,0 +1,140 @@
+package io.gridfold.cli.repository;
+
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.Service;
+import io.gridfold.cli.repository.MadeUpCluster.Reading;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** An operator's steps, between a made-up cluster and a repository in memory. */
+class BackupRig implements BackupRun.Operator {
+  final MemoryStore store = new MemoryStore();
+  final List<String> notes = new CopyOnWriteArrayList<>();
+  volatile MadeUpCluster cluster = new MadeUpCluster();
+  volatile Consumer<String> beforeStream = _ -> {};
+  boolean saysYes;
+  int questions;
+
+  /** Says whether the backup is whole. A keep of 0 days is none. */
+  boolean backUp(long keepDays, boolean full, String... purged) throws IOException {
+    BackupRun.Source source =
+        query -> {
+          beforeStream.accept(query);
+          return cluster.open(query);
+        };
+    return new BackupRun(new Repository(store), source, cluster.id, notes::add)
+        .run(new BackupRun.Order(3, keepDays * MadeUpCluster.DAY, full, Set.of(purged)), this)
+        .manifest()
+        .isWhole();
+  }
+
+  void backUp(long keepDays) throws IOException {
+    assertTrue(backUp(keepDays, false), notes::toString);
+  }
+
+  /** A backup that is killed as it is about to write under a folder. */
+  void killBackup(long keepDays, String folder) {
+    var dead = new AtomicBoolean();
+    store.fault =
+        (verb, key) -> {
+          dead.compareAndSet(
+              false,
+              verb.equals("write") && (key.startsWith(folder) || key.startsWith("manifests")));
+          if (dead.get()) {
+            throw new IOException("killed");
+          }
+        };
+    assertThrows(IOException.class, () -> backUp(keepDays));
+    store.fault = MemoryStore.Fault.NONE;
+  }
+
+  Manifest newest() throws IOException {
+    return new Repository(store).find(OptionalLong.empty());
+  }
+
+  /** What a plain restore would load, with the tags. */
+  Map<Reading, Set<String>> restorable() throws IOException {
+    var fresh = new MadeUpCluster();
+    load(living(), fresh);
+    return fresh.readings();
+  }
+
+  /** What any restore of the newest backup could load. */
+  Set<Reading> kept() throws IOException {
+    var fresh = new MadeUpCluster();
+    load(newest().series(), fresh);
+    return fresh.readings().keySet();
+  }
+
+  /** Restores a dataset that the cluster lacks, with a key that may write or not. */
+  void restore(String name, boolean mayWrite) throws IOException {
+    List<Series> chosen = living().stream().filter(one -> one.name().equals(name)).toList();
+    if (!chosen.isEmpty()) {
+      cluster.retain(name, chosen.getLast().retentionMillis() / MadeUpCluster.DAY);
+      if (mayWrite) {
+        new Repository(store).noteRestore(cluster.id, cluster.catalog(), chosen);
+      }
+      load(chosen, cluster);
+    }
+  }
+
+  private List<Series> living() throws IOException {
+    return newest().series().stream().filter(one -> !one.deleted()).toList();
+  }
+
+  private void load(List<Series> chosen, MadeUpCluster into) throws IOException {
+    for (SavedDataset saved : SavedDataset.allOf(chosen, _ -> true)) {
+      Service.DatasetInfo info = saved.info();
+      into.declare(info.name(), info.tags().text());
+      for (SavedDataset.Item item : saved.items().stream().sorted(SavedDataset.ORDER).toList()) {
+        load(info.name(), item.object(), item.tags(), into);
+      }
+    }
+  }
+
+  private void load(String name, HourObject object, Tags tags, MadeUpCluster into)
+      throws IOException {
+    new ObjectReader(new Repository(store), List.of(object))
+        .next(read -> {
+          Rows rows = into.tags(name).recoded(read, tags);
+          for (int row = 0; row < rows.size(); row++) {
+            if (rows.timeMillis()[row] >= object.fromMillis()) {
+              into.store(
+                  new Reading(name, rows.timeMillis()[row], rows.valueE6()[row]), rows.tag(row));
+            }
+          }
+        });
+  }
+
+  @Override
+  public void confirmShorterKeep(Manifest last, List<Series> losses) {
+    answer();
+  }
+
+  @Override
+  public void confirmPurge(List<Series> losses) {
+    answer();
+  }
+
+  @Override
+  public void confirmGivingUp(List<HourObject> unreadable) {
+    answer();
+  }
+
+  private void answer() {
+    questions++;
+    if (!saysYes) {
+      throw new IllegalStateException("nothing was done");
+    }
+  }
+}
