@@ -37,7 +37,7 @@ public final class ExportSeal {
   private static final int NAMING_ROWS = 16;
 
   /** More naming rows are written than read, so that a filter may take some out. */
-  private static final int SEALING_ROWS = OPENING_ROWS + NAMING_ROWS + 4;
+  public static final int SEALING_ROWS = OPENING_ROWS + NAMING_ROWS + 4;
 
   private static final int CLOSING_ROWS = 12;
 

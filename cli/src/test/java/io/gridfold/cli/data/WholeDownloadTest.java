@@ -1,0 +1,83 @@
+package io.gridfold.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.net.httpserver.HttpServer;
+import io.gridfold.input.CsvStream;
+import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** A proxy ends a part of an export as it would end a whole one. */
+class WholeDownloadTest {
+  @Test
+  void everyPartWithTheOpeningRowsFails() throws IOException {
+    for (int size = 0; size < 50; size++) {
+      String whole = export(size);
+      assertEquals(whole, read(whole));
+      assertEquals(whole + "\n", read(whole + "\n"));
+      int opening = whole.lines().limit(1 + 2 * 12).mapToInt(line -> line.length() + 1).sum();
+      for (int length = opening; length < whole.length(); length++) {
+        String part = whole.substring(0, length);
+        assertThrows(IOException.class, () -> read(part));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "a.json.gz", "a.parquet"})
+  void theCommandLeavesNoFile(String name, @TempDir Path dir) throws IOException {
+    String whole = export(100);
+    byte[] part = whole.substring(0, whole.lastIndexOf("\"two")).getBytes(UTF_8);
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("Gridfold-Cut", "7");
+          exchange.sendResponseHeaders(200, part.length);
+          exchange.getResponseBody().write(part);
+          exchange.close();
+        });
+    proxy.start();
+    try {
+      var command =
+          CommandLine.populateCommand(
+              new ExportCommand(),
+              "--dataset=a",
+              "--url=http://127.0.0.1:" + proxy.getAddress().getPort(),
+              "--output=" + dir.resolve(name));
+      assertTrue(assertThrows(IOException.class, command::call).getMessage().contains("broke off"));
+      assertFalse(Files.exists(dir.resolve(name)));
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  private static String read(String csv) throws IOException {
+    return new String(
+        new WholeDownload(new ByteArrayInputStream(csv.getBytes(UTF_8))).readAllBytes(), UTF_8);
+  }
+
+  private static String export(int size) {
+    var rows = new RowsBuilder(size);
+    for (int n = 0; n < size; n++) {
+      rows.add("two\nlines", Samples.START_MILLIS + n, n, n, n);
+    }
+    var stream = new CsvStream(Tags.NONE);
+    return new String(stream.page(rows.build()), UTF_8) + new String(stream.end(), UTF_8);
+  }
+}
