@@ -19,10 +19,9 @@ final class Deliveries {
   private record Copy(long afterCut, long catalogCut, long sentAtNanos, boolean repeated) {}
 
   private final Map<Long, Copy> copies = new HashMap<>();
-  private boolean anyRepeated;
 
   void onSent(long id, long cut, long catalogCut, long nowNanos) {
-    anyRepeated |= copies.containsKey(id);
+
     copies.merge(
         id,
         new Copy(cut, catalogCut, nowNanos, false),
@@ -31,12 +30,16 @@ final class Deliveries {
 
   /** Whether a cut has added the batch, or may yet. */
   boolean mayBeAdded() {
-    return anyRepeated || !copies.isEmpty();
+    return !copies.isEmpty();
   }
 
-  /** Forgets a copy if the writer that refused it would remember any cut that had added it. */
+  /**
+   * Forgets a copy if the writer that refused it would remember any cut that had added it. One that
+   * was sent twice stays: this node's clock may have stood still while the writer forgot the first.
+   */
   void onRefused(Appended refusal, long nowNanos) {
     if (copies.get(refusal.batch()) instanceof Copy copy
+        && !copy.repeated
         && refusal.refusedBy() > 0
         && refusal.refusedBy() <= copy.afterCut
         && nowNanos - copy.sentAtNanos < Tuning.REQUEST_NANOS) {

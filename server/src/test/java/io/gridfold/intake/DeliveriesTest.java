@@ -3,6 +3,7 @@ package io.gridfold.intake;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,5 +26,17 @@ class DeliveriesTest {
         new IntakeMessage.Appended(1, 1, 0, refusedBy, false), afterSeconds * SECONDS);
 
     assertEquals(earliestCut, deliveries.earliestCut(2, 25));
+  }
+
+  /** The gateway was frozen between the two, so by its clock the writer would still remember. */
+  @Test
+  void theRefusalOfARepeatDoesNotRuleOutTheFirstSending() {
+    var deliveries = new Deliveries();
+    deliveries.onSent(1, 10, 0, 0);
+    deliveries.onSent(1, 10, 0, SECONDS);
+    deliveries.onRefused(new IntakeMessage.Appended(1, 1, 0, 10, false), SECONDS);
+    assertEquals(11, deliveries.earliestCut(-1, Long.MAX_VALUE), "it may be told 409");
+    deliveries.onSent(2, 20, 0, SECONDS);
+    assertEquals(11, deliveries.earliestCut(2, 25));
   }
 }
