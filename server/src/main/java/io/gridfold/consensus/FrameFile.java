@@ -71,6 +71,7 @@ final class FrameFile {
   private CRC32C crc = new CRC32C();
 
   private long size;
+  private boolean whole;
   private @Nullable AtomicFile output;
   private @Nullable FileCheck check;
 
@@ -97,11 +98,17 @@ final class FrameFile {
     for (int length; (length = bodyLength(bytes, at)) > 0; at += HEADER_BYTES + length) {
       bodies.accept(bytes.range(at + HEADER_BYTES, at + HEADER_BYTES + length));
     }
+    whole = at > 0 && at == size;
     boolean damaged =
         at == 0 || LongStream.range(at, size).anyMatch(later -> bodyLength(bytes, later) > 0);
     return damaged
         ? new DamagedFileException(path, "the record at byte " + at + " fails its checksum")
         : null;
+  }
+
+  /** Whether {@link #read} found the file, and nothing in it but sound frames. */
+  boolean wasWhole() {
+    return whole;
   }
 
   /** 0 unless a whole frame begins there. */

@@ -107,11 +107,27 @@ final class Log {
           "ledger/log is damaged or missing: it had %d entries and now has %d, and the ledger has no other member"
               .formatted(reach, lastIndex()));
     }
-    if (outdated) {
+    if (isEndInDoubt() && !trusted) {
+      throw new DataLossException(
+          "ledger/log is damaged at its end, ledger/reach is damaged or missing too, and the ledger has no other member",
+          "Put the files back, restore a backup, or save the readings with `gridfold recover`. To go on, perhaps without the last writes, create the empty file ledger/trusted");
+    }
+    if (outdated || (file.isMarkedOutdated(lastIndex()) && !trusted)) {
+      file.markOutdated(lastIndex());
       throw new DataLossException(
           OUTDATED + ", and the ledger has no other member",
           "Put back the folder that it last ran on. To go on from this one, without what only that one holds, create the empty file ledger/trusted in it");
     }
+    if (voucher.isLost() && lastIndex() > 0 && !trusted) {
+      throw new DataLossException(
+          "this node's voucher is gone though its machine has not rebooted, as in a new container, so it cannot tell whether its folder is the newest, and the ledger has no other member",
+          "Set RUNTIME_DIRECTORY to a folder on a tmpfs of the host that stays until a reboot. If this is the folder that it last ran on, create the empty file ledger/trusted in it");
+    }
+  }
+
+  /** Whether a sole voter's bad last record may have been acknowledged. Read the reach first. */
+  boolean isEndInDoubt() {
+    return standing.known().members().size() == 1 && file.areBothEndsBad();
   }
 
   /** Whether the member has caught up after a roll call, and its log has lost nothing since. */

@@ -37,6 +37,7 @@ final class LogVoucher {
   private final long startNumber;
 
   private final boolean behind;
+  private final boolean lost;
   private boolean proven;
   private Mark synced;
 
@@ -55,6 +56,7 @@ final class LogVoucher {
     }
     List<Mark> served = marks(lastServed());
     behind = !served.isEmpty() && !served.contains(found) && found.behind(served.getFirst());
+    lost = served.isEmpty() && voucher.wasElsewhere() && voucher.read(Part.CLUSTER).length == 0;
     synced = behind ? served.getFirst() : found;
   }
 
@@ -83,6 +85,11 @@ final class LogVoucher {
   /** Whether the log has lost something since this machine booted. */
   boolean isBehind() {
     return behind;
+  }
+
+  /** Whether it is gone, though no reboot has erased it. */
+  boolean isLost() {
+    return lost;
   }
 
   /** Whether the member has caught up after a roll call, and has lost nothing since. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
+import io.gridfold.env.DiskFullException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Stored;
 import io.gridfold.env.StoredBody;
@@ -32,6 +33,11 @@ final class RaftLogFile {
 
   /** A file by which an operator says, for one start, that an old log is the wanted one. */
   private static final String TRUSTED = "trusted";
+
+  /**
+   * An empty file, which says that a voucher has shown the log that ends at its index to be old.
+   */
+  private static final String OUTDATED = "outdated-";
 
   /**
    * What a member remembers besides its log.
@@ -110,7 +116,21 @@ final class RaftLogFile {
   }
 
   void spendTrust() {
+    disk.list(FOLDER).stream().filter(name -> name.startsWith(OUTDATED)).forEach(this::delete);
     delete(TRUSTED);
+  }
+
+  boolean isMarkedOutdated(long lastIndex) {
+    return disk.list(FOLDER).contains(OUTDATED + lastIndex);
+  }
+
+  /** Keeps that verdict over a reboot, if there is room. */
+  void markOutdated(long lastIndex) {
+    try {
+      AtomicFile.write(disk, FOLDER + "/" + OUTDATED + lastIndex, new byte[0]);
+    } catch (DiskFullException _) {
+      // The node stops all the same.
+    }
   }
 
   private void delete(String mark) {
@@ -126,6 +146,14 @@ final class RaftLogFile {
     reach.read(
         body -> last.set((long) body.readInt() << 32 | Integer.toUnsignedLong(body.readInt())));
     return last.get();
+  }
+
+  /**
+   * Whether neither file was whole when it was read. A sole voter syncs them in turn, so a crash
+   * tears only one, and the other says what was acknowledged.
+   */
+  boolean areBothEndsBad() {
+    return log.size() > 0 && !log.wasWhole() && !reach.wasWhole();
   }
 
   /** Begins the next log beside this one, on any thread. Null if there is no room. */

@@ -29,7 +29,9 @@ public record StoredLog(
     return new StoredLog(
         snapshot == null ? null : snapshot.state(),
         log.entries().stream().map(RaftEntry::command).filter(Objects::nonNull).toList(),
-        log.file().damage() != null || log.file().readReach() > log.lastIndex(),
+        log.file().damage() != null
+            || log.file().readReach() > log.lastIndex()
+            || log.isEndInDoubt(),
         log.standing().known());
   }
 }

@@ -35,6 +35,11 @@ public interface Voucher {
   /** Replaces a part with up to {@link #MAX_NUMBERS} numbers. A crash never leaves a mix. */
   void write(Part part, long... numbers);
 
+  /** Whether an earlier process on this folder has, since the boot, left its voucher elsewhere. */
+  default boolean wasElsewhere() {
+    return false;
+  }
+
   default void erase(Part part) {
     write(part);
   }

@@ -44,6 +44,24 @@ public final class VoucherFile implements Voucher, Closeable {
   /** How long an operator may take to put one folder in the place of another. */
   private static final Duration KEPT_WITHOUT_FOLDER = Duration.ofDays(1);
 
+  /** A voucher in another place than that of the folder's first start since the boot. */
+  private record Moved(Voucher here) implements Voucher {
+    @Override
+    public long[] read(Part part) {
+      return here.read(part);
+    }
+
+    @Override
+    public void write(Part part, long... numbers) {
+      here.write(part, numbers);
+    }
+
+    @Override
+    public boolean wasElsewhere() {
+      return true;
+    }
+  }
+
   private final RandomAccessFile file;
 
   private VoucherFile(RandomAccessFile file) {
@@ -51,16 +69,27 @@ public final class VoucherFile implements Voucher, Closeable {
   }
 
   /** The voucher of a data folder. If none can be kept, each start is like one after a reboot. */
-  static Voucher of(Path dataFolder, String owner) {
+  static Voucher of(Path dataFolder, String owner) throws IOException {
+    return of(memory(), dataFolder, owner);
+  }
+
+  static Voucher of(Path memory, Path dataFolder, String owner) throws IOException {
+    Voucher voucher;
+    String place;
     try {
-      return open(memory(), dataFolder, owner);
+      voucher = open(memory, dataFolder, owner);
+      place = VoucherPlace.of(ownFolder(memory));
     } catch (IOException e) {
       LOG.warn(
           "This node can keep no voucher, so its next start will count as a reboot: {}. Set"
               + " RUNTIME_DIRECTORY to a folder of its own on a tmpfs.",
           e.toString());
-      return Voucher.onHeap();
+      voucher = Voucher.onHeap();
+      place = VoucherPlace.nowhere();
     }
+    return VoucherPlace.differs(dataFolder, Files.readString(BOOT_ID).strip(), place)
+        ? new Moved(voucher)
+        : voucher;
   }
 
   /** Does to a data folder's voucher what a reboot does. */

@@ -86,6 +86,26 @@ class LoneLogTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"end", "start", "missing"})
+  void aBadLastRecordStopsItIfItsReachIsDamagedToo(String harm) throws IOException {
+    write(SELF);
+    Path reach = folder.resolve("ledger/reach");
+    byte[] bytes = Files.readAllBytes(reach);
+    bytes[harm.equals("end") ? bytes.length - 1 : 0] ^= 1;
+    Files.write(reach, bytes);
+    if (harm.equals("missing")) {
+      Files.delete(reach);
+    }
+    assertEquals(ENTRIES, open(SELF).lastIndex());
+
+    flip(8 * sound.length - 1);
+    assertThrows(DataLossException.class, () -> open(SELF));
+    assertTrue(StoredLog.read(new FileDisk(folder)).damaged());
+    Files.createFile(folder.resolve("ledger/trusted"));
+    assertEquals(ENTRIES - 1, open(SELF).lastIndex());
+  }
+
   @Test
   void aRecordThatWasNeverFinishedIsDropped() throws IOException {
     write(SELF);

@@ -47,6 +47,14 @@ final class VoucherTest {
   }
 
   @Test
+  void norOnceItHasStoppedAndRebooted() {
+    putOldFoldersBack(1, false);
+    assertEquals(REFUSED, count(node(0)));
+    node(0).host().reboot();
+    assertEquals(REFUSED, count(node(0)));
+  }
+
+  @Test
   void norDoThreeThoughTheyThenReboot() {
     putOldFoldersBack(3, false);
     assertEquals(REFUSED, count(node(0)));

@@ -41,4 +41,25 @@ class VoucherIT {
       assertEquals(5, cluster.totals(0, "speed").get("count").asLong());
     }
   }
+
+  /** Another folder in memory stands for the tmpfs of a new container. */
+  @Test
+  void soItDoesIfItsVoucherIsGoneWithNoReboot() throws Exception {
+    Path memory = Files.createTempDirectory(Path.of("/dev/shm"), "container");
+    try (var cluster = TestCluster.start(dir.resolve("cluster"), 1)) {
+      cluster.write(0, "speed", new Readings().next(5));
+      cluster.kill(0);
+      for (int starts = 0; starts < 2; starts++) {
+        var command = new ProcessBuilder(cluster.node(0).command());
+        command.environment().put("RUNTIME_DIRECTORY", memory.toString());
+        var start = Gridfold.run(command, "");
+        assertEquals(Fatal.STATUS, start.status(), start.err());
+        assertTrue(start.err().contains("though its machine has not rebooted"), start.err());
+      }
+      cluster.restart(0);
+      assertEquals(5, cluster.totals(0, "speed").get("count").asLong());
+    } finally {
+      Gridfold.run(new ProcessBuilder("rm", "-r", memory.toString()), "").succeeded();
+    }
+  }
 }
