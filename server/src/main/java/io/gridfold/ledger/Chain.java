@@ -62,6 +62,13 @@ public record Chain(
     return someCut <= cut && writer != 0 && writerOf(someCut) == writer;
   }
 
+  /** Whether this surely has no entry of that process at a cut. */
+  public boolean lacksEntry(long someCut, long writer) {
+    return writer != 0
+        && (someCut > cut
+            || (canJudge(new Link(someCut, 0, writer)) && writerOf(someCut) != writer));
+  }
+
   /** Whether this surely has other entries up to that cut. */
   public boolean contradicts(Link link) {
     return canJudge(link) && !matches(link);

@@ -90,7 +90,7 @@ final class FolderCheck {
     Optional<String> unknown =
         found.beyond(context.view()).or(() -> otherCut(stamp)).or(() -> beyondUpgrade(stamp));
     List<TileFolders.Found> doubtfulTiles =
-        found.tiles().stream().filter(tile -> !fits(TILES, stamp) && !isProven(tile)).toList();
+        found.tiles().stream().filter(tile -> !stays(tile, stamp)).toList();
     boolean doubtfulIntake = !fits(INTAKE, stamp) && !isIntakeProven();
     if (!alone && !fits(LEDGER, stamp) && isOfOtherFork(LEDGER)) {
       keeper.disown();
@@ -104,10 +104,19 @@ final class FolderCheck {
                   doubtfulTiles.isEmpty() ? INTAKE.folder : doubtfulTiles.getFirst().folder()));
     } else {
       List<TileFolders.Found> kept =
-          found.tiles().stream().filter(tile -> fits(TILES, stamp) || isProven(tile)).toList();
+          found.tiles().stream().filter(tile -> stays(tile, stamp)).toList();
       setAside(
           doubtfulTiles, doubtfulIntake, () -> stampKeeper.start(stamp, () -> then.accept(kept)));
     }
+  }
+
+  /** A tile of another fork may have been copied into a part that has the stamp. */
+  private boolean stays(TileFolders.Found tile, long stamp) {
+    boolean foreign =
+        found.ages().get(tile) instanceof StoredTile.Age age
+            && age.origin() instanceof Origin(long cut, long writer)
+            && context.view().chain().lacksEntry(cut, writer);
+    return !foreign && (fits(TILES, stamp) || isProven(tile));
   }
 
   private boolean fits(FolderPart part, long stamp) {

@@ -136,6 +136,7 @@ final class TwoForksTest {
     "5, tiles/.*, false",
     "5, ledger/.*, true",
     "3, tiles/.*, true",
+    "3, tiles/\\d.*, true",
     "3, intake/.*, true",
     "3, ledger/.*, true",
     "3, ledger/.*, false"
