@@ -34,19 +34,35 @@ final class Founding {
   /** This process has begun to found a cluster, and has not yet told anyone that it is done. */
   private boolean underWay;
 
+  /** When this founder last said that it knows of no cluster. */
+  private @Nullable Long agreedAtNanos;
+
   Founding(Context context, Contacts contacts, OwnCluster cluster, Consensus consensus) {
     this.context = context;
     this.contacts = contacts;
     this.cluster = cluster;
     this.consensus = consensus;
+    cluster.takeOnlyFrom(peer -> contacts.founders().containsKey(peer) || !mayBeFounding());
+  }
+
+  /**
+   * A founder that has agreed to a founding joins no other cluster until that has ended or lapsed.
+   * It still tells the next asker that one has called, so asking again does not keep it deaf.
+   */
+  private boolean mayBeFounding() {
+    return agreedAtNanos instanceof Long atNanos
+        && (underWay || consensus.hasLog() || context.nowNanos() - atNanos < Tuning.REQUEST_NANOS);
   }
 
   TellCluster answer(AskCluster ask) {
+    if (!knowsOfOne() && notAFounder() == null) {
+      agreedAtNanos = context.nowNanos();
+    }
     return new TellCluster(ask.call(), context.self(), knowsOfOne(), contacts.founderNames());
   }
 
   boolean knowsOfOne() {
-    return cluster.id() != 0 || consensus.hasLog();
+    return cluster.hasHeardOfOne() || consensus.hasLog();
   }
 
   /** Gives the new cluster's id. The other nodes that have been heard from are asked too. */

@@ -7,6 +7,7 @@ import io.gridfold.env.Voucher.Part;
 import io.gridfold.ledger.Context;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ final class OwnCluster {
   private final Context context;
   private final Notices notices;
   private long id;
+  private Predicate<NodeId> mayLeadIn = _ -> true;
+  private boolean declinedOne;
   private volatile @Nullable String joined;
 
   /** The folder's id is 0 if it has none. */
@@ -69,8 +72,21 @@ final class OwnCluster {
     if (ignores(peer, clusterId)) {
       return false;
     }
+    if (id == 0 && clusterId != 0 && !mayLeadIn.test(peer)) {
+      declinedOne = true;
+      return false;
+    }
     id = id == 0 ? clusterId : id;
     return true;
+  }
+
+  /** From now on it takes a first id only from the peers that pass. */
+  void takeOnlyFrom(Predicate<NodeId> peers) {
+    mayLeadIn = peers;
+  }
+
+  boolean hasHeardOfOne() {
+    return id != 0 || declinedOne;
   }
 
   /** Whether the peer is in another cluster, of which it then warns. */

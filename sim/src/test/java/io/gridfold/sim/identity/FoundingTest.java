@@ -12,7 +12,6 @@ import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.identity.Contacts;
 import io.gridfold.ledger.LeaderMessage.Join;
-import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
@@ -171,7 +170,6 @@ class FoundingTest {
 
   /** Either outcome would do: the founding is refused, or it ends and the two clusters warn. */
   @Test
-  @ExpectedToFail("but its ledger to cluster")
   void noFounderExitsIfItsOldClusterCallsAmidTheFounding() {
     for (int seed = 1; seed <= 5; seed++) {
       var scene = new Scene(seed, 4);
@@ -189,6 +187,11 @@ class FoundingTest {
       scene.world.runFor(5 * MILLIS);
       old.resume();
       scene.world.runFor(10 * SECONDS);
+      String real = Scene.service(scene.nodes.getLast()).clusterId();
+      for (Member founder : scene.founders) {
+        assertEquals(first.isReady(), founder.isReady());
+        assertTrue(!founder.isReady() || scene.warnings(founder).contains(real));
+      }
     }
   }
 
