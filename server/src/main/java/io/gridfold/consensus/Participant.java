@@ -35,7 +35,7 @@ final class Participant implements Consensus {
   private final Applier applier;
   private final Random random;
   private final DamageReports reports;
-  private List<NodeId> founders;
+  private volatile List<NodeId> founders;
   private @Nullable Member member;
   private @Nullable RaftLogFile file;
   private volatile @Nullable List<NodeId> seeds;
@@ -173,6 +173,11 @@ final class Participant implements Consensus {
   @Override
   public List<NodeId> seeds() {
     return seeds instanceof List<NodeId> names ? names : List.of();
+  }
+
+  @Override
+  public List<NodeId> founders() {
+    return founders;
   }
 
   @Override

@@ -97,6 +97,7 @@ final class Membership implements Policy {
       joins.clear();
       return;
     }
+    noteLoneFounder(draft);
     Set<NodeId> onDuty = null;
     for (NodeInfo node : draft.map.nodes()) {
       Health health = health(node);
@@ -119,6 +120,19 @@ final class Membership implements Policy {
       }
     }
     inviteTheSilent(draft.map);
+  }
+
+  /** Only a running process's address is kept, since one in a copied map leads to the original. */
+  private void noteLoneFounder(Draft draft) {
+    if (draft.voters.founderAddress() == null
+        && draft.map.has(Feature.CALLED_FOUNDERS)
+        && raftVoters.get().size() > 1
+        && consensus.founders().size() == 1
+        && draft.map.node(consensus.founders().getFirst()) instanceof NodeInfo founder
+        && heartbeats.last(founder.id()) != null
+        && !founder.address().isEmpty()) {
+      draft.voters = draft.voters.withFounderAt(founder.address());
+    }
   }
 
   /** Without it the cluster would pass for one of two machines, and put two copies on one. */
@@ -194,6 +208,7 @@ final class Membership implements Policy {
    * node that is still in touch gives its own again.
    */
   private void forgetAddresses(Draft draft) {
+    draft.voters = draft.voters.withFounderAt(null);
     draft.map.nodes().stream()
         .filter(node -> !joins.containsKey(node.id()) && !node.address().isEmpty())
         .forEach(node -> draft.nodes.add(node.at("", "")));

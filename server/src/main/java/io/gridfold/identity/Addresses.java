@@ -83,14 +83,14 @@ final class Addresses {
   }
 
   /** With no leader, a voter's view stays at its snapshot, whose nodes may have left or moved. */
-  private ClusterMap newest() {
+  ClusterMap newest() {
     if (context.view().cut() >= loggedCut) {
       logged = null;
     }
     return logged == null ? context.map() : logged;
   }
 
-  private boolean recognisesAny() {
+  boolean recognisesAny() {
     List<NodeInfo> remembered =
         newest().nodes().stream().filter(node -> !node.address().isEmpty()).toList();
     if (remembered.isEmpty()

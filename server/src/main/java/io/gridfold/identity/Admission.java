@@ -6,9 +6,13 @@ import io.gridfold.env.Message;
 import io.gridfold.env.Network;
 import io.gridfold.env.NodeId;
 import io.gridfold.identity.IdentityMessage.AskCluster;
+import io.gridfold.identity.IdentityMessage.AskFolder;
+import io.gridfold.identity.IdentityMessage.FolderGreeting;
 import io.gridfold.identity.IdentityMessage.Greeting;
+import io.gridfold.identity.IdentityMessage.Grown;
 import io.gridfold.identity.IdentityMessage.NameInUse;
 import io.gridfold.identity.IdentityMessage.TellCluster;
+import io.gridfold.identity.IdentityMessage.TellFolder;
 import io.gridfold.identity.IdentityMessage.ThisIs;
 import io.gridfold.identity.IdentityMessage.Whereabouts;
 import io.gridfold.identity.IdentityMessage.WhoAreYou;
@@ -18,6 +22,7 @@ import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -33,8 +38,10 @@ public final class Admission {
    *
    * @param clusterId 0 if it names none
    * @param map the one at the end of its own log, which is at {@code cut}
+   * @param stamps those beside that log
    */
-  public record Remembered(long clusterId, List<Start> starts, long cut, ClusterMap map) {}
+  public record Remembered(
+      long clusterId, List<Start> starts, long cut, ClusterMap map, Set<Long> stamps) {}
 
   private final Context context;
   private final Contacts contacts;
@@ -42,6 +49,7 @@ public final class Admission {
   private final OwnCluster cluster;
   private final OwnName name;
   private final Addresses addresses;
+  private final TrialWatch trials;
   private final RaftFence fence;
   private final Sightings sightings;
   private final NameHolders holders;
@@ -58,6 +66,7 @@ public final class Admission {
       Contacts contacts,
       String address,
       Remembered remembered,
+      List<NodeId> absent,
       Function<BiConsumer<NodeId, ConsensusMessage>, Consensus> raft) {
     this.context = context;
     this.contacts = contacts;
@@ -65,7 +74,8 @@ public final class Admission {
     cluster = new OwnCluster(context, notices, remembered.clusterId());
     name = new OwnName(context, cluster, notices, address);
     addresses = new Addresses(context, contacts, address, remembered);
-    fence = new RaftFence(context, cluster, name, remembered.starts(), raft);
+    trials = new TrialWatch(context, addresses, remembered, absent);
+    fence = new RaftFence(context, cluster, name, remembered.starts(), trials::wrap, raft);
     sightings = new Sightings(context, contacts, cluster, name, addresses, fence::members);
     holders = new NameHolders(context, cluster, this::fromHolder, fence::onHolder);
     founding = new Founding(context, contacts, cluster, fence.consensus);
@@ -101,6 +111,13 @@ public final class Admission {
       case NameInUse news -> name.onNameInUse(news);
       case AskCluster ask -> context.env().network().send(from, process, founding.answer(ask));
       case TellCluster answer -> context.peers().receive(answer);
+      case Grown news -> {
+        // The address may be another cluster's by now, whose node must not take the caller for a
+        // peer.
+        if (news.clusterId() == cluster.id()) {
+          roles.receive(from, process, news);
+        }
+      }
       default -> {
         if (from.equals(context.self())) {
           roles.receive(from, process, message);
@@ -124,7 +141,13 @@ public final class Admission {
     switch (message) {
       case ConsensusMessage raft -> fence.receive(from, process, raft);
       case Whereabouts news -> sightings.onWhereabouts(from, news);
-      case Greeting greeting -> fence.onGreeting(from, process, greeting);
+      case Greeting greeting -> {
+        trials.forget(from);
+        fence.onGreeting(from, process, greeting);
+      }
+      case FolderGreeting offer -> onFolderGreeting(from, process, offer);
+      case AskFolder ask -> trials.onAsk(from, ask);
+      case TellFolder tell -> trials.onTell(tell);
       default -> {
         if (passes(from, message)) {
           if (message instanceof Join join) {
@@ -133,6 +156,18 @@ public final class Admission {
           roles.receive(from, process, message);
         }
       }
+    }
+  }
+
+  private void onFolderGreeting(NodeId from, long process, FolderGreeting offer) {
+    Greeting greeting = offer.greeting();
+    if (cluster.isOther(greeting.clusterId())
+        || context.view().furthestChain().partsFrom(greeting.chain())
+        || !trials.keepsOut(from, offer)) {
+      fromHolder(from, process, greeting);
+    } else if (!offer.displaced()) {
+      // Its folder may as well be the only new one, so the others must not go on without it.
+      fence.onStarts(greeting);
     }
   }
 
@@ -171,6 +206,11 @@ public final class Admission {
     return addresses.isDisplaced();
   }
 
+  /** Whether a peer's ledger is known to have gone on in a trial, so that it counts for nothing. */
+  public boolean isOfATrial(NodeId peer) {
+    return trials.isOfATrial(peer);
+  }
+
   /** Whether another running process has this node's name. */
   public boolean isNameInUse() {
     return name.waitsFor() != null;
@@ -181,6 +221,9 @@ public final class Admission {
     if (name.waitsFor() instanceof String address) {
       return "another process named %s runs at %s, so this one waits until that has stopped"
           .formatted(context.self(), address);
+    }
+    if (trials.obstacle() instanceof String obstacle) {
+      return obstacle;
     }
     if (founding.knowsOfOne()) {
       return growth.obstacle(addresses.own());

@@ -3,6 +3,7 @@ package io.gridfold.identity;
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Chain;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.peer.Reply;
 import java.util.List;
 
@@ -22,6 +23,9 @@ public sealed interface IdentityMessage extends Message {
   record Whereabouts(
       long clusterId, List<Sighting> sightings, List<NodeId> wanted, boolean wantsReply)
       implements IdentityMessage {}
+
+  /** Tells whoever is at a founder's address that its ledger had several voters by this entry. */
+  record Grown(long clusterId, long groupIndex) implements IdentityMessage {}
 
   /** Asks one of several processes of a name for a sign of life. */
   record WhoAreYou(long round, long clusterId) implements IdentityMessage {}
@@ -54,4 +58,19 @@ public sealed interface IdentityMessage extends Message {
    */
   record Greeting(long clusterId, Chain chain, Start start, List<Start> stored, boolean wantsReply)
       implements IdentityMessage {}
+
+  /**
+   * The greeting of a node that has only its folder to go by.
+   *
+   * @param voters as that folder's ledger has last registered them
+   * @param displaced it was given none of the addresses that its folder remembers
+   */
+  record FolderGreeting(Greeting greeting, List<NodeInfo> voters, boolean displaced)
+      implements IdentityMessage {}
+
+  /** Asks a node whether its name was registered so from another folder, after its own ends. */
+  record AskFolder(NodeInfo registration) implements IdentityMessage {}
+
+  /** Answers {@link AskFolder}. */
+  record TellFolder(NodeInfo registration, boolean foreign) implements IdentityMessage {}
 }

@@ -61,6 +61,7 @@ final class RaftFence {
   private final OwnCluster cluster;
   private final OwnName name;
   private final StartVoucher voucher;
+  private final Function<Greeting, IdentityMessage> wrapper;
   private final Map<NodeId, Start> newest = new LinkedHashMap<>();
   private final Map<NodeId, Open> open = new ConcurrentHashMap<>();
 
@@ -81,10 +82,12 @@ final class RaftFence {
       OwnCluster cluster,
       OwnName name,
       List<Start> found,
+      Function<Greeting, IdentityMessage> wrapper,
       Function<BiConsumer<NodeId, ConsensusMessage>, Consensus> starter) {
     this.context = context;
     this.cluster = cluster;
     this.name = name;
+    this.wrapper = wrapper;
     stored = found;
     found.forEach(start -> newest.put(start.node(), start));
     voucher = new StartVoucher(context.env().voucher());
@@ -154,7 +157,7 @@ final class RaftFence {
     if (name.waitsFor() == null
         && (last == null || context.nowNanos() - last >= GREET_AGAIN_NANOS)) {
       greetedNanos.put(to, context.nowNanos());
-      context.send(to, greeting(to));
+      context.send(to, wrapper.apply(greeting(to)));
     }
   }
 
@@ -192,6 +195,16 @@ final class RaftFence {
     store();
   }
 
+  /**
+   * Takes only the starts of a greeting whose sender stays out. A newer own one means a roll call.
+   */
+  void onStarts(Greeting greeting) {
+    if (name.waitsFor() == null) {
+      greeting.stored().forEach(this::learn);
+      store();
+    }
+  }
+
   private void learn(Start start) {
     NodeId node = start.node();
     if (node.equals(context.self())) {
@@ -224,7 +237,8 @@ final class RaftFence {
     List<Start> starts = List.copyOf(newest.values());
     if (starts.equals(stored)) {
       accepting.forEach(this::letIn);
-      owed.forEach((node, process) -> context.env().network().send(node, process, greeting(node)));
+      owed.forEach((node, process) ->
+          context.env().network().send(node, process, wrapper.apply(greeting(node))));
       owed.clear();
     } else if (!storing) {
       storing = true;

@@ -21,7 +21,13 @@ public enum Feature {
   STREAMS_IN_TWO_ZONES(2),
 
   /** A replica may say that a read has failed on a fault in the program. */
-  FAILED_READS(2);
+  FAILED_READS(2),
+  /** The ledger keeps the address of a founder that was once alone, and the voters call it. */
+  CALLED_FOUNDERS(2),
+  /** The leader runs a command that drops readings only soon after the cut that it names. */
+  EXPIRING_COMMANDS(2),
+  /** A node that is out of touch says in its greeting which folders its ledger knows. */
+  VOTERS_FOLDERS(2);
 
   /** The highest level that this release understands. */
   public static final int LEVEL = 2;

@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.consensus.Group;
 import io.gridfold.env.NodeId;
@@ -13,20 +14,31 @@ import org.jspecify.annotations.Nullable;
  * @param next empty unless they are changing
  * @param raft Raft's committed members, as the leader knew them at the last registration or later;
  *     null until a leader has recorded them
+ * @param founderAddress where the founder was as the ledger grew from one voter; null if it did not
  */
 public record Voters(
     @JsonProperty("current") List<NodeId> current,
     @JsonProperty("next") List<NodeId> next,
     @JsonProperty("changedAt") long changedAt,
-    @JsonProperty("raft") @Nullable Group raft) {
+    @JsonProperty("raft") @Nullable Group raft,
+    @JsonProperty("founderAddress") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable String founderAddress) {
   public static final Voters NONE = new Voters(List.of(), List.of(), 0, null);
 
+  public Voters(List<NodeId> current, List<NodeId> next, long changedAt, @Nullable Group raft) {
+    this(current, next, changedAt, raft, null);
+  }
+
+  public Voters withFounderAt(@Nullable String address) {
+    return new Voters(current, next, changedAt, raft, address);
+  }
+
   public Voters moved(List<NodeId> nowCurrent, List<NodeId> nowNext, long cut) {
-    return new Voters(nowCurrent, nowNext, cut, raft);
+    return new Voters(nowCurrent, nowNext, cut, raft, founderAddress);
   }
 
   public Voters withRaft(Group committed) {
-    return new Voters(current, next, changedAt, committed);
+    return new Voters(current, next, changedAt, committed, founderAddress);
   }
 
   public static int majority(int members) {

@@ -6,6 +6,7 @@ import io.gridfold.control.StatusDesk;
 import io.gridfold.env.Message;
 import io.gridfold.env.Network;
 import io.gridfold.env.NodeId;
+import io.gridfold.identity.IdentityMessage;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.intake.ProgressRelay;
 import io.gridfold.ledger.Context;
@@ -70,6 +71,7 @@ record MessageRouter(
           sequencer.receive(forLeader);
         }
       }
+      case IdentityMessage.Grown news -> revival.onGrown(from, news);
       case ControlMessage.AskSeen _ -> revival.onAsk(from);
       case ControlMessage.TellSeen seen -> revival.onTell(from, seen);
 

@@ -99,10 +99,15 @@ public final class Node {
   private Recalled remember() {
     SetAside.carryOutOrder(env.disk());
     var ledger = new StoredLedger(env.disk());
+    var stamps = new Stamps(env.disk());
     return new Recalled(
         new Admission.Remembered(
-            readClusterId(), Start.read(env.disk()), ledger.cut(), ledger.map()),
-        new Stamps(env.disk()));
+            readClusterId(),
+            Start.read(env.disk()),
+            ledger.cut(),
+            ledger.map(),
+            stamps.of(FolderPart.LEDGER)),
+        stamps);
   }
 
   private long readClusterId() {

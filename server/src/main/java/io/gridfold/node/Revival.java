@@ -1,12 +1,14 @@
 package io.gridfold.node;
 
 import io.gridfold.consensus.Consensus;
+import io.gridfold.consensus.Group;
 import io.gridfold.control.ControlMessage.AskSeen;
 import io.gridfold.control.ControlMessage.TellSeen;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.Admission;
+import io.gridfold.identity.IdentityMessage.Grown;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LedgerMachine;
 import io.gridfold.ledger.NodeInfo;
@@ -14,6 +16,7 @@ import io.gridfold.ledger.Voters;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +25,11 @@ import org.slf4j.LoggerFactory;
  * Holds a ledger that has stood still against what the nodes outside it have seen. Members that all
  * have old disks cannot tell by themselves, and a sole member has no fellow to ask. So their leader
  * writes no entry, and thus registers no start, until it has asked the other nodes in its map, or
- * most members have shown vouchers. Owned by the main loop.
+ * most members have shown vouchers.
+ *
+ * <p>A founder's image from before its ledger grew names nobody to ask. So the voters call its
+ * address for good, and a sole member with no voucher first listens for them. Owned by the main
+ * loop.
  */
 final class Revival {
   private static final Logger LOG = LoggerFactory.getLogger(Revival.class);
@@ -32,6 +39,10 @@ final class Revival {
   private static final int PATIENT_ASKS = 10;
 
   private static final int ASKS_PER_WARNING = 300;
+  private static final long CALL_NANOS = 500 * Tuning.MILLIS;
+
+  /** Time for a caller to give up its connection to the earlier machine, and to dial again. */
+  private static final int LISTENING_ASKS = 50;
 
   private final Context context;
   private final Consensus consensus;
@@ -53,10 +64,11 @@ final class Revival {
     final Set<NodeId> answered = new HashSet<>();
     final Set<NodeId> reading = new HashSet<>();
     final Set<NodeId> vouched = new HashSet<>();
-    @Nullable NodeId knowsMore;
+    final TreeSet<NodeId> knowMore = new TreeSet<>();
     boolean anyInTouch;
     int asks;
     int patientAsks;
+    int listeningAsks;
   }
 
   /** The sequencer hears that this node leads only once it may write. */
@@ -78,6 +90,33 @@ final class Revival {
     asker = new Pacer(context.loop(), () -> ASK_NANOS, this::ask);
   }
 
+  void start() {
+    context.loop().every(CALL_NANOS, this::callFounder);
+  }
+
+  private void callFounder() {
+    Voters mapped = context.map().header().voters();
+    if (mapped.founderAddress() instanceof String address
+        && mapped.raft() instanceof Group group
+        && mapped.contains(context.self())
+        && context.view().isRegistered()) {
+      NodeId there =
+          context.map().nodes().stream()
+              .filter(node -> node.address().equals(address) && node.isUp())
+              .map(NodeInfo::id)
+              .findFirst()
+              .orElse(new NodeId(address));
+      context.send(there, new Grown(context.map().header().clusterId(), group.index()));
+    }
+  }
+
+  /** A founder that has seeds hears of the growth in its roll call, and catches up. */
+  void onGrown(NodeId from, Grown news) {
+    if (isSole() && seeds().isEmpty() && news.groupIndex() > consensus.known().index()) {
+      keeper.condemn("node " + from + " has seen it gain more members");
+    }
+  }
+
   void onFound(Inventory inventory) {
     found = inventory;
   }
@@ -91,8 +130,9 @@ final class Revival {
       inquiry = null;
     } else if (!led
         && !context.freshness().isInTouch()
-        && !(outsiders().isEmpty() && seeds().isEmpty())) {
+        && (mayHaveGrown() || !(outsiders().isEmpty() && seeds().isEmpty()))) {
       inquiry = new Inquiry();
+      inquiry.listeningAsks = mayHaveGrown() ? LISTENING_ASKS : 0;
       asker.soon();
     }
     sequencer.onGroup(inquiry == null ? leader : null, voters);
@@ -145,7 +185,9 @@ final class Revival {
     }
     if (inquiry instanceof Inquiry open) {
       (seen.complete() ? open.answered : open.reading).add(from);
-      open.knowsMore = ahead ? from : open.knowsMore;
+      if (ahead) {
+        open.knowMore.add(from);
+      }
       open.anyInTouch |= ours && seen.inTouch() && !isSole();
       if (ours && seen.vouched()) {
         open.vouched.add(from);
@@ -159,10 +201,13 @@ final class Revival {
     if (!(inquiry instanceof Inquiry open)) {
       return null;
     }
-    return open.knowsMore != null
+    if (open.listeningAsks > 0) {
+      return "this node has no voucher, as after a reboot, and listens for 5 seconds in case its cluster has grown";
+    }
+    return !open.knowMore.isEmpty()
         ? ("node %s has seen more of the ledger than its members %s hold, so their folders are out"
                 + " of date. Put the newer ones back, or empty those of former members")
-            .formatted(open.knowsMore, voters)
+            .formatted(open.knowMore.first(), voters)
         : ("the ledger's members cannot tell whether their folders are out of date, and wait to"
                 + " hear from one of %s. Start one; if all are lost for good, restart the members"
                 + " with them declared absent")
@@ -171,6 +216,13 @@ final class Revival {
 
   private boolean isSole() {
     return leads && voters.size() == 1;
+  }
+
+  private boolean mayHaveGrown() {
+    return isSole()
+        && seeds().isEmpty()
+        && machine.appliedCut() > 0
+        && !context.freshness().isVouchedFor();
   }
 
   /** A sole member's seeds are not in its map, but they follow its ledger while they wait. */
@@ -195,6 +247,11 @@ final class Revival {
       }
     }
     seeds().forEach(seed -> context.send(seed, new AskSeen()));
+    if (open.listeningAsks > 0) {
+      open.listeningAsks--;
+      asker.later();
+      return;
+    }
     open.patientAsks += mayDoWithoutTheRest(open) ? 1 : 0;
     if (++open.asks % (2 * PATIENT_ASKS) == 0 && open.patientAsks == 0 && open.reading.isEmpty()) {
       // The others may reach only another member, or have given their new addresses only to it.
@@ -234,8 +291,9 @@ final class Revival {
             || context.freshness().isInTouch()
             || open.patientAsks > PATIENT_ASKS
             || outsiders().stream().allMatch(node -> open.answered.contains(node.id()));
-    boolean outdated = open.knowsMore != null || context.view().cut() > machine.appliedCut();
-    if (enough && !outdated && open.answered.containsAll(seeds())) {
+    open.knowMore.removeIf(admission::isOfATrial);
+    boolean outdated = !open.knowMore.isEmpty() || context.view().cut() > machine.appliedCut();
+    if (enough && !outdated && open.listeningAsks == 0 && open.answered.containsAll(seeds())) {
       inquiry = null;
       allAsks = 0;
       sequencer.onGroup(context.self(), voters);

@@ -9,6 +9,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.identity.Admission;
 import io.gridfold.identity.Contacts;
 import io.gridfold.ledger.Chain;
+import io.gridfold.ledger.Change;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.EntryFeed;
 import io.gridfold.ledger.Freshness;
@@ -56,6 +57,7 @@ final class RunningNode {
   private @Nullable FolderCheck check;
   private @Nullable List<TileFolders.Found> keptTiles;
   private boolean serving;
+  private boolean vouching;
   private boolean aside;
 
   RunningNode(
@@ -96,6 +98,7 @@ final class RunningNode {
             contacts,
             config.address(),
             remembered,
+            config.absent(),
             send -> Consensus.start(env, options, machine, send));
     Consensus consensus = admission.consensus();
     view.onAdvance(this::advance);
@@ -123,6 +126,7 @@ final class RunningNode {
   void start() {
     admission.listen(new MessageRouter(context, sequencer, revival, forks, statusDesk, roles));
     forks.start();
+    revival.start();
     context.freshness().start();
     context.feed().start();
     roles.clock.start();
@@ -161,6 +165,31 @@ final class RunningNode {
 
   void onReady() {
     context.peers().onReady();
+    vouch();
+  }
+
+  /**
+   * A lone node may yet stop over files that it lacks, and must then take its last whole folder
+   * back. So that folder counts as older only once this start is ready, or has changed some data.
+   */
+  private void vouchIfDue() {
+    if (vouching) {
+      return;
+    }
+    Change.Header header = context.map().header();
+    long start = context.view().registeredAt();
+    if (header.voters().current().size() > 1
+        || Math.max(header.catalogCut(), header.commandCut()) >= start
+        || context.cuts().after(start).stream().anyMatch(cut -> !cut.chunks().isEmpty())) {
+      vouch();
+    }
+  }
+
+  private void vouch() {
+    if (!vouching) {
+      vouching = true;
+      admission.onServing();
+    }
   }
 
   String whyUnready() {
@@ -215,12 +244,13 @@ final class RunningNode {
     cutGauge.accept(context.view().cut());
     bufferGauge.accept(context.cuts().bufferBytes());
     if (serving) {
+      vouchIfDue();
       roles.advance();
       keeper.wake();
     } else if (keptTiles != null && context.view().isRegistered()) {
       LOG.info("{} joined its cluster at cut {}", config.self(), context.view().incarnation());
       serving = true;
-      admission.onServing();
+      vouchIfDue();
       roles.start(keptTiles);
       keeper.wake();
       context.freshness().fresh(_ -> {});

@@ -38,8 +38,12 @@ final class Stamps {
             part -> part.getValue().size() < MOST_STAMPS && part.getKey().addStamp(disk, stamp));
   }
 
+  Set<Long> of(FolderPart part) {
+    return stamps.getOrDefault(part, Set.of());
+  }
+
   boolean has(FolderPart part, long stamp) {
-    return stamps.getOrDefault(part, Set.of()).contains(stamp);
+    return of(part).contains(stamp);
   }
 
   /** Whether a part is as a registration asks. One of a release before 0.5.0 has the stamp 0. */

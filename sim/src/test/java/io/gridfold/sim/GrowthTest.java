@@ -155,6 +155,34 @@ final class GrowthTest {
     scene.rig.history().check();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itAnswersNothingBeforeThatEitherThoughTheyHaveForgottenIt(boolean forgotten) {
+    List<Member> joiners = grow();
+    join("m3");
+    scene.rig.health().await();
+    write();
+    stop(founder);
+    scene.world.runFor(3 * SECONDS);
+    if (forgotten) {
+      assertTrue(scene.world.runUntil(() -> scene.status().nodes().size() == 3, 1_000 * SECONDS));
+    }
+    var stops = new ArrayList<String>();
+    scene.rig.cluster().unwatch(founder);
+    founder.host().disk().allowStops(stops::add);
+    founder.setSeeds(List.of());
+    putBack(whileAlone, true);
+    // Its peers take a while to dial the new machine.
+    scene.world.network().isolate(List.of(founder.host()));
+    scene.rig.cluster().release(founder);
+    assertTrue(scene.world.runUntil(() -> founder.service().isPresent(), 10 * SECONDS));
+    scene.world.after(3 * SECONDS, scene.world.network()::heal);
+    assertRefuse(List.of(founder));
+    assertTrue(stops.getFirst().contains("lost its newest entries"), stops::toString);
+    joiners.forEach(scene::export);
+    scene.rig.history().check();
+  }
+
   @Test
   void aFolderWhoseCopyHasGrownElsewhereAsksItsSeedsThoughItsVoucherMatches() {
     stop(founder);

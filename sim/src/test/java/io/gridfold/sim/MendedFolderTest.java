@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 /** A lone node stops over old readings' files, and its operator puts the newest folder back. */
 class MendedFolderTest {
   @Test
-  @ExpectedToFail("it refuses its newest folder")
   void aLoneNodeThatStoppedOverOldFilesTakesItsNewestFolder() {
     stopAndMend(false);
   }
