@@ -6,12 +6,31 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The cut of the newest admin command that a reply has named. Each attempt carries it, so a node
- * refuses one that was held up past a later command. Thread-safe.
+ * refuses one that was held up past a later command or, if it drops readings, for over 5 seconds.
+ * Thread-safe.
  */
 final class AdminCut {
   private static final String HEADER = "Gridfold-Admin-Cut";
 
-  private final AtomicLong seen = new AtomicLong(-1);
+  private final AtomicLong seen;
+  private final long meantAt;
+
+  AdminCut() {
+    this(new AtomicLong(-1), -1);
+  }
+
+  private AdminCut(AtomicLong seen, long meantAt) {
+    this.seen = seen;
+    this.meantAt = meantAt;
+  }
+
+  /**
+   * For a change that is decided on now. Sending it again never takes it past a later command on
+   * its dataset.
+   */
+  AdminCut meantNow() {
+    return new AdminCut(seen, Math.max(0, seen.get()));
+  }
 
   /** Whether a request had no effect because its admin cut was outdated (409) or missing (428). */
   static boolean isWantedBy(int status) {
@@ -30,6 +49,9 @@ final class AdminCut {
     long cut = seen.get();
     if (cut >= 0) {
       request.header(HEADER, Long.toString(cut));
+    }
+    if (meantAt >= 0) {
+      request.header("Gridfold-Meant-At", Long.toString(meantAt));
     }
   }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** How soon each kind of call is hedged, and how often it is tried. Thread-safe. */
@@ -86,15 +87,26 @@ final class Caller {
     });
   }
 
-  /** A late second copy of an admin call could undo a later one, so it reaches one node at most. */
-  Body change(Request request) {
-    return repeat(
-        attempts -> {
-          survey();
-          return round(request, null, attempts);
-        },
-        (rounds, waitMillis) -> false,
-        failure -> {});
+  /**
+   * A late second copy of an admin call could undo a later one, so it reaches one node at most. The
+   * result sends calls that were decided on now.
+   */
+  Function<Request, Body> changesMeantNow(boolean mayDropReadings) {
+    // A survey also learns the present admin cut.
+    once(attempts -> mayDropReadings && surveyed ? new Survey(transport, nodes).run() : survey());
+    var dated =
+        new Transport(
+            transport.http(),
+            transport.token(),
+            transport.cluster(),
+            transport.adminCut().meantNow(),
+            transport.uplink());
+    return request ->
+        once(attempts -> new Round(dated, nodes, request, null, budget, attempts).run());
+  }
+
+  private <T> T once(Try<T> call) {
+    return repeat(call, (rounds, waitMillis) -> false, failure -> {});
   }
 
   Optional<String> clusterId() {

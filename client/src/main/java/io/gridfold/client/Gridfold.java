@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -114,15 +115,25 @@ public final class Gridfold {
 
   /**
    * Any call of the HTTP API that replies with JSON. A GET is hedged and retried. Another method
-   * reaches one node at most, so after a transient failure it may or may not have taken effect.
+   * reaches one node at most, so after a transient failure it may or may not have taken effect. One
+   * that drops readings takes none that were acknowledged over 5 seconds after that failure.
    */
   public JsonNode request(String method, String path, @Nullable String jsonBody) {
+    return prepare(method, path, jsonBody).get();
+  }
+
+  /**
+   * The same call, to be sent once somebody has confirmed it. If it drops readings, it fails with
+   * 412 if another admin command names its dataset from now on.
+   */
+  public Supplier<JsonNode> prepare(String method, String path, @Nullable String jsonBody) {
     if (method.equals("GET")) {
-      return get(path, JsonNode.class);
+      return () -> get(path, JsonNode.class);
     }
     byte[] body = Objects.requireNonNullElse(jsonBody, "").getBytes(StandardCharsets.UTF_8);
     var request = new Request(method, path, jsonBody == null ? "" : JSON, body, false);
-    return Json.read(caller.change(request).bytes(), JsonNode.class);
+    var changes = caller.changesMeantNow(method.equals("DELETE") || path.endsWith("/retention"));
+    return () -> Json.read(changes.apply(request).bytes(), JsonNode.class);
   }
 
   /** A reply's JSON and its headers. */

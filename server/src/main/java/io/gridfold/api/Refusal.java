@@ -12,6 +12,8 @@ public final class Refusal extends RuntimeException {
     TOO_LARGE,
     /** It was sent before an admin command that it might undo. Nothing was stored. */
     OUTDATED,
+    /** It would drop readings of a dataset that a command has named since it was decided on. */
+    OVERTAKEN,
     /** It would drop readings, and does not name the admin cut that it is meant for. */
     ADMIN_CUT_REQUIRED,
     /** Overloaded or out of disk. Nothing was stored. */

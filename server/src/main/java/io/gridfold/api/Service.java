@@ -127,7 +127,12 @@ public interface Service extends Changes {
    * refused as outdated if a dataset has been deleted or a retention lengthened since, and a
    * command if any has run since.
    */
-  Changes sentAfter(long seenAdminCut);
+  default Changes sentAfter(long seenAdminCut) {
+    return sent(Sending.after(seenAdminCut));
+  }
+
+  /** The same, with all that is known of when they were sent. */
+  Changes sent(Sending sending);
 
   /** A dataset's tags, as far as this node knows. One that does not exist has none. */
   Tags tags(String dataset);

@@ -4,6 +4,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.NodeInfo.Drain;
@@ -20,11 +21,18 @@ import java.util.Objects;
 final class CommandRunner implements Policy {
   private final Context context;
   private final LastHeartbeats heartbeats;
+  private final RecentCuts recentCuts;
   private final Map<String, AdminCommand> commands = new LinkedHashMap<>();
 
   CommandRunner(Context context, LastHeartbeats heartbeats) {
     this.context = context;
     this.heartbeats = heartbeats;
+    recentCuts = new RecentCuts(context);
+  }
+
+  /** Call it before each entry is planned, by whichever policy. */
+  void beforePlan() {
+    recentCuts.noteNext();
   }
 
   void onCommand(AdminCommand command) {
@@ -44,6 +52,10 @@ final class CommandRunner implements Policy {
                 || AdminCommands.obstacle(command, context.view()) != null
                 || (command.kind() == AdminCommand.Kind.ACCEPT_LOSS
                     && (commands.size() > 1 || !loss.isCertain())));
+    if (commands.values().removeIf(this::hasExpired)) {
+      // That outdates it, and gives a client who still waits a recent cut to name.
+      draft.commandCut = draft.cut;
+    }
     Clocks clocks = Clocks.read(draft.map, heartbeats);
     // Its sender repeats it, by when a new leader will have heard the clocks.
     commands
@@ -95,6 +107,13 @@ final class CommandRunner implements Policy {
     }
     draft.commandCut = draft.cut;
     commands.clear();
+  }
+
+  /** Its client may have given up, and must not lose the readings that were acknowledged since. */
+  private boolean hasExpired(AdminCommand command) {
+    return context.map().has(Feature.EXPIRING_COMMANDS)
+        && AdminCommands.dropsReadings(command, context.map())
+        && !recentCuts.has(command.seenCut());
   }
 
   private static boolean hasRoomForDataset(Draft draft) {

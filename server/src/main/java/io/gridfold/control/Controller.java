@@ -115,6 +115,7 @@ final class Controller {
 
   /** The change that the next cut should make, or null. */
   @Nullable Change plan() {
+    commands.beforePlan();
     if (context.map().header().clusterId() == 0) {
       due.addFirst(membership);
     }

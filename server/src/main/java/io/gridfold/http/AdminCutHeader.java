@@ -3,6 +3,7 @@ package io.gridfold.http;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.gridfold.api.Changes;
+import io.gridfold.api.Sending;
 import io.gridfold.api.Service;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
@@ -14,6 +15,7 @@ import java.util.regex.Pattern;
  */
 final class AdminCutHeader {
   private static final AsciiString NAME = AsciiString.cached("gridfold-admin-cut");
+
   private static final Pattern CUT = Pattern.compile("\\d{1,18}");
 
   private AdminCutHeader() {}
@@ -24,14 +26,22 @@ final class AdminCutHeader {
 
   /** What carries out a request's changes. */
   static Changes changesFor(Exchange exchange, Service service) {
-    String seen = exchange.request.headers().get(NAME);
+    return service.sent(
+        new Sending(
+            cutIn("Gridfold-Admin-Cut", exchange),
+            exchange.connection.adminCut(),
+            cutIn("Gridfold-Meant-At", exchange)));
+  }
+
+  private static long cutIn(String header, Exchange exchange) {
+    String seen = exchange.request.headers().get(header);
     if (seen == null) {
-      return service;
+      return Changes.ANY_ADMIN_CUT;
     }
     if (!CUT.matcher(seen).matches()) {
       throw HttpError.badRequest(
-          "Gridfold-Admin-Cut must be the number from a reply, but is " + quote(seen));
+          header + " must be the number from a reply, but is " + quote(seen));
     }
-    return service.sentAfter(Long.parseLong(seen));
+    return Long.parseLong(seen);
   }
 }

@@ -113,6 +113,11 @@ final class ClientPipeline {
     }
   }
 
+  /** Whether some of a further request has come. */
+  boolean hasInput() {
+    return decoder.hasInput();
+  }
+
   /** Goes on with any input that had to wait for a reply. */
   void readOn() {
     if (tls != null) {
@@ -223,6 +228,10 @@ final class ClientPipeline {
         unfinishedBytes = 0;
         lines.count = 0;
       }
+    }
+
+    boolean hasInput() {
+      return unfinishedBytes > 0 || internalBuffer().isReadable();
     }
 
     long heapBytes() {

@@ -80,12 +80,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long parkedBytes;
   private long lastInputNanos;
   private long deadlineNanos;
+  private long adminCut;
 
   Connection(Channel channel, @Nullable SslContext tls, Shared shared, Router router) {
     this.channel = channel;
     this.shared = shared;
     this.router = router;
     client = Client.unknown(channel);
+    adminCut = shared.cluster.service().adminCut();
     pipeline = new ClientPipeline(channel, tls, this::onInput, this::owesReply);
   }
 
@@ -257,6 +259,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
     };
   }
 
+  /**
+   * An admin cut that had passed before the current request was sent: this node's when the
+   * connection was opened, or at its last reply that no request waited behind.
+   */
+  long adminCut() {
+    return adminCut;
+  }
+
+  /** Call it before a reply's first byte leaves. */
+  void onReply() {
+    if (parked.isEmpty() && !pipeline.hasInput()) {
+      adminCut = shared.cluster.service().adminCut();
+    }
+  }
+
   /** The current request has been read and answered. */
   void finished(boolean keepAlive) {
     current = null;
@@ -267,6 +284,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       linger();
       return;
     }
+
     betweenRequests = true;
     allow(shared.limits.idle());
     countBuffers();

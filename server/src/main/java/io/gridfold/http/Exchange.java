@@ -59,7 +59,7 @@ final class Exchange {
   /** Whether only the client can end the reply, which it does by closing. */
   boolean endless;
 
-  private final Connection connection;
+  final Connection connection;
   private final Shared shared;
   private final long startNanos = System.nanoTime();
   private @Nullable Consumer<HttpContent> body;
@@ -302,6 +302,7 @@ final class Exchange {
     }
     replyHeaders.set(HttpHeaderNames.CONTENT_TYPE, type).set(NOSNIFF_NAME, NOSNIFF);
     shared.cluster.addTo(replyHeaders);
+    connection.onReply();
     replyHeaders.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     if (!keepAlive) {
       replyHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);

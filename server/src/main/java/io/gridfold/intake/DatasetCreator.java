@@ -67,7 +67,7 @@ final class DatasetCreator {
                 }
                 retry.run();
               });
-      commands.createIfMissing(name, places(write.rows()), write.seenAdminCut(), created);
+      commands.createIfMissing(name, places(write.rows()), write.sending(), created);
     }
   }
 

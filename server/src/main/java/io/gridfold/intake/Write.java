@@ -1,5 +1,6 @@
 package io.gridfold.intake;
 
+import io.gridfold.api.Sending;
 import io.gridfold.api.Service.Written;
 import io.gridfold.ledger.AdminCommands;
 import io.gridfold.reading.Rows;
@@ -10,14 +11,14 @@ import java.util.concurrent.CompletableFuture;
  * One client's request, from its admission to its answer.
  *
  * @param tags those that its rows were read with
- * @param seenAdminCut it is outdated once a later command deletes its dataset or lowers its horizon
+ * @param sending it is outdated once a later command deletes its dataset or lowers its horizon
  * @param earliestCut the lowest cut at which an earlier batch may have added it
  */
 record Write(
     Flow flow,
     Tags tags,
     Rows rows,
-    long seenAdminCut,
+    Sending sending,
     long deadlineNanos,
     CompletableFuture<Written> done,
     long earliestCut) {
@@ -27,7 +28,7 @@ record Write(
       long seenAdminCut,
       long deadlineNanos,
       CompletableFuture<Written> done) {
-    this(flow, Tags.NONE, rows, seenAdminCut, deadlineNanos, done, Long.MAX_VALUE);
+    this(flow, Tags.NONE, rows, Sending.after(seenAdminCut), deadlineNanos, done, Long.MAX_VALUE);
   }
 
   String dataset() {
@@ -35,13 +36,11 @@ record Write(
   }
 
   Write maybeAddedAt(long cut) {
-    return new Write(
-        flow, tags, rows, seenAdminCut, deadlineNanos, done, Math.min(earliestCut, cut));
+    return new Write(flow, tags, rows, sending, deadlineNanos, done, Math.min(earliestCut, cut));
   }
 
   boolean isOutdated(AdminCommands commands) {
-    return commands.isOutdatedWrite(dataset(), seenAdminCut)
-        || !tags.equals(commands.tags(dataset()));
+    return commands.isOutdatedWrite(dataset(), sending) || !tags.equals(commands.tags(dataset()));
   }
 
   boolean mayBeAdded() {

@@ -2,6 +2,7 @@ package io.gridfold.intake;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
+import io.gridfold.api.Sending;
 import io.gridfold.api.Service;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
@@ -81,14 +82,14 @@ public final class WriteGateway {
       String dataset,
       Tags tags,
       Rows rows,
-      long seenAdminCut,
+      Sending sending,
       CompletableFuture<Service.Written> done) {
     var write =
         new Write(
             Flow.of(dataset, rows, clock.millis()),
             tags,
             rows,
-            seenAdminCut,
+            sending,
             context.nowNanos() + Tuning.REQUEST_NANOS,
             done,
             Long.MAX_VALUE);
@@ -212,10 +213,10 @@ public final class WriteGateway {
     write
         .done()
         .completeExceptionally(
-            write.mayBeAdded() || !commands.isOutdatedWrite(write.dataset(), write.seenAdminCut())
+            write.mayBeAdded() || !commands.isOutdatedWrite(write.dataset(), write.sending())
                 ? new Refusal(
                     Reason.UNAVAILABLE, "an admin command ran during the write; send it again")
-                : AdminCommands.outdated(write.seenAdminCut()));
+                : AdminCommands.outdated(write.sending()));
   }
 
   private void acknowledge(Batch batch, long cut, long earliestCut) {

@@ -4,6 +4,7 @@ import io.gridfold.api.Changes;
 import io.gridfold.api.LostReadings;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
+import io.gridfold.api.Sending;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -32,8 +33,8 @@ public final class AdminCommands {
     /** The dataset that had the name when the command began, or 0. */
     final int datasetId;
 
-    /** For a creation that a write needs, the admin cut that the write's client had seen. */
-    final long writerSaw;
+    /** For a creation that a write needs, the write's. */
+    final Sending writerSaw;
 
     /** Whether its client has named an admin cut, so that any later command outdates it. */
     final boolean yields;
@@ -43,10 +44,16 @@ public final class AdminCommands {
 
     final CompletableFuture<Long> done;
 
+    /** If it drops readings, the cut whose age the leader judges it by. Else 0. */
+    long expiresAfterCut;
+
+    /** Whether its client set it no term, so that this node finds it a recent cut. */
+    boolean renews;
+
     Pending(
         AdminCommand command,
         int datasetId,
-        long writerSaw,
+        Sending writerSaw,
         boolean yields,
         long voidsFromCut,
         CompletableFuture<Long> done) {
@@ -132,10 +139,16 @@ public final class AdminCommands {
     return lastCut;
   }
 
-  /** Whether a write that was sent after this cut might by now bring back dropped rows. */
-  public boolean isOutdatedWrite(String dataset, long seenAdminCut) {
+  /** Whether a write might by now bring back dropped rows. */
+  public boolean isOutdatedWrite(String dataset, Sending sending) {
     noteCommands();
-    return reopenings.lastCut(dataset) > stalls.seenBy(seenAdminCut);
+    return reopenings.lastCut(dataset) > stalls.seenBy(sending.adminCut())
+        || isConnectionOlder(dataset, sending);
+  }
+
+  /** A partition may hold a request up for minutes, but it is no older than its connection. */
+  private boolean isConnectionOlder(String dataset, Sending sending) {
+    return !sending.namesCut() && reopenings.lastCut(dataset) > sending.connectionCut();
   }
 
   /** A dataset's tags at this node's cut. Any thread may ask. */
@@ -171,12 +184,12 @@ public final class AdminCommands {
   }
 
   /** A client that names no admin cut knows nothing of 409, but sends again after a 503. */
-  public static Refusal outdated(long seenAdminCut) {
-    if (seenAdminCut == Changes.ANY_ADMIN_CUT) {
+  public static Refusal outdated(Sending sending) {
+    if (!sending.namesCut()) {
       return new Refusal(
           Reason.UNAVAILABLE,
-          "this node has just started or stood still, and an admin command has run since; if the request"
-              + " still stands, send it again");
+          "an admin command has run since this connection was last used, or since this node started or"
+              + " stood still; if the request still stands, send it again");
     }
     return new Refusal(
         Reason.OUTDATED,
@@ -188,39 +201,68 @@ public final class AdminCommands {
    * Ends the future with the confirmed cut that ran the command, unless another has run after the
    * admin cut that its client had seen.
    */
-  public void run(AdminCommand command, long seenAdminCut, CompletableFuture<Long> done) {
+  public void run(AdminCommand command, Sending sending, CompletableFuture<Long> done) {
+    long seenAdminCut = sending.adminCut();
+    boolean mayHaveLain = stalls.isRecent();
     long seenOnArrival = stalls.seenBy(seenAdminCut);
     whenFresh(
         done,
         () -> {
           noteCommands();
-          if (seenAdminCut > lastCut && dropsReadings(command)) {
+          boolean drops = dropsReadings(command, context.map());
+          boolean expires = drops && context.map().has(Feature.EXPIRING_COMMANDS);
+          if (seenAdminCut > lastCut && drops) {
             done.completeExceptionally(
                 new Refusal(
                     Reason.ADMIN_CUT_REQUIRED,
                     "this drops readings, so it must carry the Gridfold-Admin-Cut that it is meant for"));
-          } else if (lastCut > Math.min(seenOnArrival, stalls.seenBy(seenAdminCut))) {
-            done.completeExceptionally(outdated(seenAdminCut));
+          } else if (drops
+              && context.map().dataset(command.name()) instanceof Dataset dataset
+              && reopenings.lastCommandOn(dataset) > sending.meantAtCut()) {
+            done.completeExceptionally(
+                new Refusal(
+                    Reason.OVERTAKEN,
+                    "nothing was dropped, since another command may have changed "
+                        + command.name()
+                        + " or made it again meanwhile; check it, and start afresh"));
+          } else if (lastCut > Math.min(seenOnArrival, stalls.seenBy(seenAdminCut))
+              || isConnectionOlder(command.name(), sending)) {
+            done.completeExceptionally(outdated(sending));
+          } else if (drops
+              && !(expires && sending.expires())
+              && (mayHaveLain || stalls.isRecent())) {
+            done.completeExceptionally(
+                new Refusal(
+                    Reason.UNAVAILABLE,
+                    "this node has just started or stood still, so this request may be old, and it drops"
+                        + " readings; if it still stands, send it again in 5 seconds"));
           } else {
-            start(
-                command.after(context.view().cut()),
-                Changes.ANY_ADMIN_CUT,
-                seenAdminCut != Changes.ANY_ADMIN_CUT,
-                context.view().cut() + 1,
-                done);
+            long cut = context.view().cut();
+            Pending one =
+                prepare(
+                    command.after(cut),
+                    Sending.after(Changes.ANY_ADMIN_CUT),
+                    sending.namesCut(),
+                    cut + 1,
+                    done);
+            if (expires) {
+              one.renews = !sending.expires();
+              one.expiresAfterCut = one.renews ? cut + 1 : seenAdminCut;
+            }
+            start(one);
           }
         });
   }
 
   /** Runs an acceptance, and ends the future with what it gave up. */
-  public void acceptLoss(long id, long seenAdminCut, CompletableFuture<LostReadings> done) {
+  public void acceptLoss(long id, Sending sending, CompletableFuture<LostReadings> done) {
     var run = new CompletableFuture<Long>();
     var described = new CompletableFuture<LostReadings>();
     // No later than the command's own round. If that finds the id current, so does this.
     context.freshness().fresh(_ -> described.complete(new Losses(context.view()).describe()));
     run(
         new AdminCommand(AdminCommand.Kind.ACCEPT_LOSS, Long.toString(id), 0, List.of(), 0),
-        seenAdminCut,
+        sending,
         run);
     context
         .loop()
@@ -238,13 +280,13 @@ public final class AdminCommands {
    * Such a command must name an admin cut that has been, since nothing else tells one that was just
    * sent from one that lay for a day at a frozen machine.
    */
-  private boolean dropsReadings(AdminCommand command) {
+  public static boolean dropsReadings(AdminCommand command, ClusterMap map) {
     long retentionMillis = command.retentionMillis();
     return switch (command.kind()) {
       case DELETE, ACCEPT_LOSS -> true;
       case RETAIN ->
           retentionMillis > 0
-              && context.map().dataset(command.name()) instanceof Dataset dataset
+              && map.dataset(command.name()) instanceof Dataset dataset
               && (dataset.retentionMillis() == 0 || retentionMillis < dataset.retentionMillis());
       case CREATE, DECLARE, DRAIN, CANCEL_DRAIN -> false;
     };
@@ -252,20 +294,19 @@ public final class AdminCommands {
 
   /** Ends the future with a confirmed cut at which the dataset exists, as a write needs. */
   public void createIfMissing(
-      String name,
-      List<AdminCommand.Place> places,
-      long seenAdminCut,
-      CompletableFuture<Long> done) {
+      String name, List<AdminCommand.Place> places, Sending sending, CompletableFuture<Long> done) {
     whenFresh(
         done,
         () -> {
           if (context.map().dataset(name) == null) {
             start(
-                new AdminCommand(AdminCommand.Kind.CREATE, name, 0, places, context.view().cut()),
-                seenAdminCut,
-                false,
-                0,
-                done);
+                prepare(
+                    new AdminCommand(
+                        AdminCommand.Kind.CREATE, name, 0, places, context.view().cut()),
+                    sending,
+                    false,
+                    0,
+                    done));
           } else {
             succeed(done);
           }
@@ -286,16 +327,18 @@ public final class AdminCommands {
     context.freshness().fresh(_ -> then.run());
   }
 
-  private void start(
+  private Pending prepare(
       AdminCommand command,
-      long writerSaw,
+      Sending writerSaw,
       boolean yields,
       long voidsFromCut,
       CompletableFuture<Long> done) {
     Dataset dataset = context.map().dataset(command.name());
-    var started =
-        new Pending(
-            command, dataset == null ? 0 : dataset.id(), writerSaw, yields, voidsFromCut, done);
+    return new Pending(
+        command, dataset == null ? 0 : dataset.id(), writerSaw, yields, voidsFromCut, done);
+  }
+
+  private void start(Pending started) {
     if (!refuseIfOutdated(started) && !refuseIfBlocked(started)) {
       pending.add(started);
       send(started);
@@ -307,6 +350,11 @@ public final class AdminCommands {
     noteCommands();
     pending.removeIf(one ->
         one.done.isDone() || refuseIfOutdated(one) || settleIfRun(one) || refuseIfBlocked(one));
+    for (Pending one : pending) {
+      if (one.renews && one.expiresAfterCut == context.view().cut()) {
+        send(one);
+      }
+    }
   }
 
   /**
@@ -344,7 +392,8 @@ public final class AdminCommands {
       }
       if (one.yields) {
         // A snapshot does not show that it has not run.
-        one.done.completeExceptionally(change == null ? inDoubt(one) : outdated(lastCut));
+        one.done.completeExceptionally(
+            change == null ? inDoubt(one) : outdated(Sending.after(lastCut)));
         return true;
       }
       send(one);
@@ -446,13 +495,27 @@ public final class AdminCommands {
     }
   }
 
+  /** No command has run since either cut, or this one, which names an admin cut, would be over. */
+  private AdminCommand dated(Pending one) {
+    return one.expiresAfterCut == 0
+        ? one.command
+        : one.command.after(one.renews ? context.view().cut() : one.expiresAfterCut);
+  }
+
   /** Its cut is confirmed first, so that the entry of any later command comes after that cut. */
   private void send(Pending one) {
+    if (one.renews && stalls.isRecent()) {
+      return;
+    }
+    if (one.expiresAfterCut > context.view().cut()) {
+      context.sendToLeader(new LeaderMessage.WantCut());
+      return;
+    }
     AdminCommand command =
         obstacle(one.command, context.view()) != null
                 && idle(one.command.seenCut()) instanceof AdminCommand standIn
             ? standIn
-            : one.command;
+            : dated(one);
     context
         .freshness()
         .confirm(

@@ -32,6 +32,9 @@ public sealed interface LeaderMessage extends Message {
     }
   }
 
+  /** Asks for an entry, so that a command that expires has a recent cut to name. */
+  record WantCut() implements LeaderMessage {}
+
   /** Where the rows of a dataset's first large write lie, which waits for a layer drawn by them. */
   record FirstPlaces(int dataset, List<AdminCommand.Place> places) implements LeaderMessage {
     public static final int FOR_A_TILE = 40;
@@ -62,7 +65,8 @@ public sealed interface LeaderMessage extends Message {
 
   /**
    * A change that a client wants. It is void once any command has run after {@code seenCut}, so a
-   * delayed copy cannot undo a later one.
+   * delayed copy cannot undo a later one. One that drops readings also expires some seconds after
+   * that cut.
    *
    * @param name of the dataset or the node, or the id of the loss
    * @param tags for a declaration, the text of those wanted

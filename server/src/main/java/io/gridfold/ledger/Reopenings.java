@@ -8,7 +8,7 @@ import java.util.SequencedMap;
 /**
  * When a command last deleted each dataset or let its horizon fall. A write from before then might
  * bring dropped rows back. Where the cut is not known, a later one stands in, which costs a client
- * one resend. Owned by the main loop.
+ * one resend. It also has the last command that named each dataset. Owned by the main loop.
  */
 final class Reopenings {
   private static final int MOST_NAMES = 4 * Dataset.MAX_COUNT;
@@ -19,6 +19,8 @@ final class Reopenings {
   /** A change gives only the id of a dataset that it deletes. */
   private final Map<Integer, String> names = new HashMap<>();
 
+  private final Map<Integer, Long> namedCuts = new HashMap<>();
+
   private long othersCut;
 
   /** A snapshot does not say which commands it skipped, so any may have been a deletion. */
@@ -26,6 +28,7 @@ final class Reopenings {
     othersCut = map.header().commandCut();
     cuts.clear();
     names.clear();
+    namedCuts.clear();
     map.datasets().forEach(dataset -> names.put(dataset.id(), dataset.name()));
   }
 
@@ -33,12 +36,14 @@ final class Reopenings {
   void onCommands(Change change) {
     long cut = change.cut();
     for (int id : change.removedDatasets()) {
+      namedCuts.remove(id);
       if (names.remove(id) instanceof String name) {
         cuts.putLast(name, cut);
       }
     }
     for (Dataset dataset : change.datasets()) {
       names.put(dataset.id(), dataset.name());
+      namedCuts.put(dataset.id(), cut);
       if (!dataset.drops().isEmpty()) {
         cuts.putLast(dataset.name(), cut);
       }
@@ -46,6 +51,10 @@ final class Reopenings {
     while (cuts.size() > MOST_NAMES) {
       othersCut = cuts.pollFirstEntry().getValue();
     }
+  }
+
+  long lastCommandOn(Dataset dataset) {
+    return namedCuts.getOrDefault(dataset.id(), othersCut);
   }
 
   long lastCut(String dataset) {

@@ -6,6 +6,7 @@ import io.gridfold.api.Export;
 import io.gridfold.api.LostReadings;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
+import io.gridfold.api.Sending;
 import io.gridfold.api.Service;
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
@@ -59,7 +60,7 @@ final class NodeService implements Service {
 
   private final Env env;
   private final AtomicInteger earlyQueries = new AtomicInteger();
-  private final Changes unconditional = new SentAfter(ANY_ADMIN_CUT);
+  private final Changes unconditional = new SentAfter(Sending.after(ANY_ADMIN_CUT));
   private final CompletableFuture<RunningNode> listened = new CompletableFuture<>();
   private volatile @Nullable RunningNode running;
   private volatile long tokensDigest;
@@ -151,8 +152,8 @@ final class NodeService implements Service {
   }
 
   @Override
-  public Changes sentAfter(long seenAdminCut) {
-    return new SentAfter(seenAdminCut);
+  public Changes sent(Sending sending) {
+    return new SentAfter(sending);
   }
 
   @Override
@@ -301,16 +302,16 @@ final class NodeService implements Service {
 
   /** The changes of a client that has seen an admin cut. */
   private final class SentAfter implements Changes {
-    private final long seenAdminCut;
+    private final Sending sending;
 
-    SentAfter(long seenAdminCut) {
-      this.seenAdminCut = seenAdminCut;
+    SentAfter(Sending sending) {
+      this.sending = sending;
     }
 
     @Override
     public CompletableFuture<Written> write(String dataset, Tags tags, Rows rows) {
       return noted(
-          onLoop((node, done) -> node.roles.writes.write(dataset, tags, rows, seenAdminCut, done)));
+          onLoop((node, done) -> node.roles.writes.write(dataset, tags, rows, sending, done)));
     }
 
     @Override
@@ -346,7 +347,7 @@ final class NodeService implements Service {
 
     @Override
     public CompletableFuture<LostReadings> acceptLoss(long id) {
-      return onLoop((node, done) -> node.roles.commands.acceptLoss(id, seenAdminCut, done));
+      return onLoop((node, done) -> node.roles.commands.acceptLoss(id, sending, done));
     }
 
     private CompletableFuture<Long> command(
@@ -355,7 +356,7 @@ final class NodeService implements Service {
     }
 
     private CompletableFuture<Long> command(AdminCommand command) {
-      return onLoop((node, done) -> node.roles.commands.run(command, seenAdminCut, done));
+      return onLoop((node, done) -> node.roles.commands.run(command, sending, done));
     }
   }
 

@@ -6,6 +6,7 @@ import io.gridfold.api.Export;
 import io.gridfold.api.LostReadings;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
+import io.gridfold.api.Sending;
 import io.gridfold.api.Service;
 import io.gridfold.breakdown.BreakdownVisitor;
 import io.gridfold.cell.RowSet;
@@ -62,6 +63,7 @@ final class MemoryService implements Service {
   volatile InstantSource clock = InstantSource.system();
   volatile boolean clocksDisagree;
   volatile long adminCut;
+  volatile Sending lastSending;
   volatile long tokensDigest;
   volatile Refusal refusal;
   volatile String overloaded = "";
@@ -385,8 +387,9 @@ final class MemoryService implements Service {
   }
 
   @Override
-  public Changes sentAfter(long seenAdminCut) {
-    if (seenAdminCut < adminCut) {
+  public Changes sent(Sending sending) {
+    lastSending = sending;
+    if (sending.adminCut() < adminCut) {
       throw new Refusal(Refusal.Reason.OUTDATED, "a command has run since");
     }
     return this;

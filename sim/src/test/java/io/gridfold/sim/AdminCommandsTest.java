@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Changes;
 import io.gridfold.api.Refusal;
+import io.gridfold.api.Sending;
 import io.gridfold.api.Service;
 import io.gridfold.env.Message;
 import io.gridfold.intake.IntakeMessage;
@@ -412,14 +413,92 @@ class AdminCommandsTest {
 
   @ParameterizedTest
   @CsvSource({"member, 2", "member, 10", "member, 90", "leader, 2", "leader, 10", "leader, 90"})
-  void soDoesADeletionJustAfterAStall(String role, int seconds) {
+  void soDoesAnExpiringDeletionJustAfterAStall(String role, int seconds) {
     Member stalled = rig.health().inLedger(role).getFirst();
     world.runFor(SECONDS);
     stalled.host().pause();
     world.runFor(seconds * SECONDS);
     stalled.host().resume();
-    await(stalled, node -> naming(node).delete("noise")).join();
+    var first = await(stalled, node -> expiring(node).delete("noise"));
+    if (first.isCompletedExceptionally()) {
+      assertOutdated(first);
+      await(stalled, node -> expiring(node).delete("noise")).join();
+    }
     assertEquals(List.of(), datasetsLater());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatLayAtAPausedNodeDropsNoLaterReadings(boolean deletes) {
+    var late =
+        lieAtPausedNode(node ->
+            deletes ? naming(node).delete("noise") : naming(node).setRetention("noise", 60_000));
+    await(quick, node -> node.write("noise", oneRow())).join();
+    slow.host().resume();
+    assertEquals(UNTOUCHED, datasetsLater());
+    assertEquals(Refusal.Reason.UNAVAILABLE, ((Refusal) late.exceptionNow()).reason());
+    assertEquals(1, count());
+    await(slow, node -> naming(node).delete("noise")).join();
+  }
+
+  @Test
+  void norDoesADeletionThatWasHeldUpOnItsWayToTheLeader() {
+    delayCommands(9 * SECONDS);
+    assertTrue(await(slow, node -> naming(node).delete("noise")).isCompletedExceptionally());
+    world.runFor(5 * SECONDS);
+    await(quick, node -> node.write("noise", oneRow())).join();
+    assertEquals(UNTOUCHED, datasetsLater());
+    assertEquals(1, count());
+  }
+
+  /** No node has any sign of the delay, as when a proxy or a frozen machine held the request. */
+  @Test
+  void norAnExpiringOneThatWasHeldUpAnywhere() {
+    Changes sent = expiring(slow.service().orElseThrow());
+    world.runFor(5 * SECONDS);
+    await(quick, node -> node.write("noise", oneRow())).join();
+    assertOutdated(await(slow, _ -> sent.delete("noise")));
+    assertEquals(1, count());
+    await(slow, node -> expiring(node).delete("noise")).join();
+  }
+
+  @Test
+  void whatComesByAConnectionFromBeforeADeletionDoesNotUndoIt() {
+    var old =
+        new Sending(
+            Changes.ANY_ADMIN_CUT, quick.service().orElseThrow().adminCut(), Changes.ANY_ADMIN_CUT);
+    await(quick, node -> naming(node).delete("noise")).join();
+    assertOvertaken(await(quick, node -> node.sent(old).write("noise", oneRow())));
+    assertOvertaken(await(quick, node -> node.sent(old).create("noise")));
+    assertEquals(List.of(), datasetsLater());
+    await(quick, node -> node.sent(old).write("ozone", oneRow())).join();
+    await(quick, node -> node.sent(old).create("dust")).join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"made again", "retained", "another"})
+  void aDeletionIsSentAgainOnlyPastCommandsOnOtherDatasets(String meanwhile) {
+    long meantAt = quick.service().orElseThrow().adminCut();
+    switch (meanwhile) {
+      case "made again" -> {
+        await(quick, node -> naming(node).delete("noise")).join();
+        await(quick, node -> node.write("noise", oneRow())).join();
+      }
+      case "retained" -> await(quick, node -> node.setRetention("noise", 0)).join();
+      default -> await(quick, node -> node.create("ozone")).join();
+    }
+    var again =
+        await(quick, node -> node.sent(new Sending(node.adminCut(), 0, meantAt)).delete("noise"));
+    if (meanwhile.equals("another")) {
+      again.join();
+    } else {
+      assertEquals(UNTOUCHED, datasetsLater());
+      assertEquals(Refusal.Reason.OVERTAKEN, ((Refusal) again.exceptionNow()).reason());
+    }
+  }
+
+  private static Changes expiring(Service node) {
+    return node.sent(new Sending(node.adminCut(), Changes.ANY_ADMIN_CUT, node.adminCut()));
   }
 
   @Test

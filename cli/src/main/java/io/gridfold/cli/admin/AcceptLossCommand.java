@@ -19,7 +19,7 @@ public final class AcceptLossCommand implements Callable<Integer> {
   @Mixin private Confirmation confirmation = new Confirmation();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     Gridfold client = cluster.connect();
     JsonNode loss = client.request("GET", "/v1/loss", null);
     if (loss.required("parts").isEmpty()) {
@@ -36,7 +36,8 @@ public final class AcceptLossCommand implements Callable<Integer> {
     confirmation.require(
         "This gives them up for good, even if a copy comes back. Answers will lack them until you send them again.");
     JsonNode reply =
-        client.request("POST", "/v1/loss/accept?id=" + loss.required("id").asLong(), null);
+        Expiry.outlast(() ->
+            client.request("POST", "/v1/loss/accept?id=" + loss.required("id").asLong(), null));
     System.out.printf("Accepted the loss at cut %s.%n", reply.get("cut"));
     return 0;
   }

@@ -23,8 +23,9 @@ public final class DeleteCommand implements Callable<Integer> {
   private String dataset = "";
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     Gridfold client = cluster.connect();
+    var deletion = client.prepare("DELETE", Query.of(dataset).datasetPath(), null);
     var atRisk = ReadingsAtRisk.of(client, Query.of(dataset));
     String retention =
         atRisk.retention().isForever()
@@ -35,7 +36,7 @@ public final class DeleteCommand implements Callable<Integer> {
         "This deletes %s and %s in it, for good.%s"
             .formatted(dataset, atRisk.inWords(), retention));
 
-    JsonNode reply = client.request("DELETE", Query.of(dataset).datasetPath(), null);
+    JsonNode reply = Expiry.outlast(deletion);
     System.out.printf("Deleted %s at cut %s.%n", dataset, reply.get("cut"));
     return 0;
   }

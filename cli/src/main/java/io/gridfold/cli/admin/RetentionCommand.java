@@ -28,9 +28,10 @@ public final class RetentionCommand implements Callable<Integer> {
   private String age = "";
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     var retention = Retention.parse(age);
     Gridfold client = cluster.connect();
+    var change = retention.prepareFor(client, dataset);
     // No reading is from before 1970, and no query may end there.
     if (!retention.isForever() && retention.millis() < System.currentTimeMillis()) {
       var atRisk = ReadingsAtRisk.of(client, Query.of(dataset).with("to", "now-" + age));
@@ -41,7 +42,7 @@ public final class RetentionCommand implements Callable<Integer> {
                 .formatted(atRisk.inWords(), dataset, retention));
       }
     }
-    long cut = retention.applyTo(client, dataset);
+    long cut = Expiry.outlast(change).path("cut").asLong();
     System.out.printf("From cut %d, %s keeps readings for %s.%n", cut, dataset, retention);
     return 0;
   }

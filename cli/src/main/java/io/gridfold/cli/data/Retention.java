@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
 
 /**
  * How long a dataset keeps its readings.
@@ -49,10 +51,10 @@ public record Retention(long millis) {
     return Listing.of(client).retentions();
   }
 
-  /** Gives the cut from which the dataset has this retention. */
-  public long applyTo(Gridfold client, String dataset) {
+  /** The request that gives the dataset this retention. See {@link Gridfold#prepare}. */
+  public Supplier<JsonNode> prepareFor(Gridfold client, String dataset) {
     String body = "{\"retention\": " + (isForever() ? "null" : "\"" + millis + "ms\"") + "}";
-    return client.request("PUT", Query.of(dataset).path("retention"), body).path("cut").asLong();
+    return client.prepare("PUT", Query.of(dataset).path("retention"), body);
   }
 
   public boolean isForever() {

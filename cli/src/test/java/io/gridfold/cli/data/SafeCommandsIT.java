@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No command claims rows that it did not store, or destroys any without saying so. */
 class SafeCommandsIT {
@@ -77,6 +79,25 @@ class SafeCommandsIT {
     assertSum(41, live, "ask");
     assertSays(1, run(live, "no\n", "delete", "ask"), "2 readings", "retention of 60 days goes");
     assertSum(41, live, "ask");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete remade", "retention remade 1d"})
+  void theirYesDoesNotCountForADatasetThatWasMadeAgain(String words) throws Exception {
+    live.write(0, "remade", daysOld(5));
+    Path log = Files.createTempFile(dir, "asking", ".log");
+    Process asking =
+        Gridfold.start(
+            Gridfold.command((Object[]) (words + " --url=" + live.urls()).split(" ", -1)), log);
+    try (var answer = asking.outputWriter()) {
+      Gridfold.await("the question", () -> Files.readString(log).contains("for good"));
+      run(live, "", "delete", "remade", "--yes").succeeded();
+      live.write(0, "remade", daysOld(7));
+      answer.write("yes\n");
+    }
+    Gridfold.await("its end", () -> !asking.isAlive());
+    assertEquals(1, asking.exitValue(), Files.readString(log));
+    assertSum(7, live, "remade");
   }
 
   @Test
