@@ -1,12 +1,13 @@
 package io.gridfold.cell;
 
+import io.gridfold.reading.ThreadScratch;
 import io.gridfold.walk.Marks;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The buffers that one thread reuses from search to search. */
 final class Scratch {
-  private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
+  private static final ThreadScratch<Scratch> OF_THREAD = ThreadScratch.lasting(Scratch::new);
 
   final Prefetch prefetch = new Prefetch();
   final Leaf leaf = new Leaf();

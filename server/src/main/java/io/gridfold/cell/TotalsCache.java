@@ -2,16 +2,19 @@ package io.gridfold.cell;
 
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Digest;
+import java.lang.ref.SoftReference;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the totals of whole slabs for the places that are asked for again and again, and those
  * of cells for the {@link Matches} of a filter. A key has 128 bits, which for a plain box are its
  * edges. A slab never changes, since late rows go to other slabs, so an entry is never stale. It is
- * a set-associative table in one array, made on first use. Any thread may call it.
+ * a set-associative table in one array, made on first use. The collector takes that back if the
+ * heap runs short, or once it has long been unused. Any thread may call it.
  */
 public final class TotalsCache {
   private static final int SLAB = 0;
@@ -36,7 +39,7 @@ public final class TotalsCache {
   /** Hashes of places asked for lately. Races lose a hint and nothing else. */
   private final int[] asked;
 
-  private volatile long[] entries = new long[0];
+  private volatile SoftReference<long @Nullable []> entries = new SoftReference<>(null);
 
   /** Counts new entries, roughly: the clock by which the least used one is found. */
   private long age;
@@ -66,15 +69,15 @@ public final class TotalsCache {
       asked[slot] = hash;
       return false;
     }
-    if (entries.length == 0) {
+    if (entries.get() == null) {
       allocate();
     }
     return true;
   }
 
   private synchronized void allocate() {
-    if (entries.length == 0) {
-      entries = new long[sets * WAYS * WORDS];
+    if (entries.get() == null) {
+      entries = new SoftReference<>(new long[sets * WAYS * WORDS]);
     }
   }
 
@@ -84,7 +87,10 @@ public final class TotalsCache {
    */
   boolean addKnown(long slab, Digest key, int hash, Totals totals, int bucket) {
     int set = set(slab, hash);
-    long[] all = entries;
+    long[] all = entries.get();
+    if (all == null) {
+      return false;
+    }
     synchronized (locks[set % locks.length]) {
       for (int at = set * WAYS * WORDS; at < (set + 1) * WAYS * WORDS; at += WORDS) {
         if (all[at + SLAB] == slab
@@ -109,7 +115,10 @@ public final class TotalsCache {
   /** Remembers one bucket of these totals. */
   void remember(long slab, Digest key, int hash, Totals totals, int bucket) {
     int set = set(slab, hash);
-    long[] all = entries;
+    long[] all = entries.get();
+    if (all == null) {
+      return;
+    }
     BigInteger sum = totals.sumE6(bucket);
     synchronized (locks[set % locks.length]) {
       int oldest = set * WAYS * WORDS;

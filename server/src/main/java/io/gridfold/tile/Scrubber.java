@@ -97,6 +97,9 @@ final class Scrubber {
   }
 
   private void look() {
+    while (looks.peek() instanceof Replica gone && gone.retired) {
+      looks.remove();
+    }
     if (!looking
         && looks.poll() instanceof Replica replica
         && replica.follower instanceof Follower follower) {
