@@ -377,6 +377,7 @@ public final class IntakeLog {
                   waiters.forEach(Runnable::run);
                 }
               }
+              forgetSynced();
               write();
             });
   }

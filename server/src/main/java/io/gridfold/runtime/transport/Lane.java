@@ -45,7 +45,8 @@ final class Lane {
   Lane(PeerNetwork network, boolean bulk, PeerThreads threads) {
     this.network = network;
     this.bulk = bulk;
-    bodyArrays = new BodyArrays(Math.min(network.settings().queueBytes() / 64, MOST_KEPT_BYTES));
+    long queueBytes = network.settings().queueBytes();
+    bodyArrays = new BodyArrays(Math.min(queueBytes / 64, MOST_KEPT_BYTES), queueBytes);
     this.thread = bulk ? threads.bulk() : threads.main();
   }
 
