@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.HeapArrays;
 import io.gridfold.env.SecretHash;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Rows;
@@ -82,7 +83,9 @@ public final class Sensors {
   }
 
   public long heapBytes() {
-    return bytes.length + (long) Integer.BYTES * offsets.length + index.bytes();
+    return HeapArrays.taken(bytes.length)
+        + HeapArrays.taken((long) Integer.BYTES * offsets.length)
+        + index.bytes();
   }
 
   /** Adding sensors changes neither these nor the {@link #bytes}, as far as they are in use. */

@@ -50,6 +50,10 @@ public final class HeadFrames {
     return body[0] == IDS || body[0] == ROWS;
   }
 
+  public static boolean hasIds(byte[] body) {
+    return body[0] == IDS;
+  }
+
   /** Hands on each body with its length, in an array that it uses again. */
   public void write(HotVersion hot, ObjIntConsumer<byte[]> out) {
     Head.View head = hot.head.head();

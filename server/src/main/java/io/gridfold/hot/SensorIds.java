@@ -1,5 +1,6 @@
 package io.gridfold.hot;
 
+import io.gridfold.env.HeapArrays;
 import io.gridfold.reading.SensorNames;
 
 /**
@@ -11,6 +12,16 @@ import io.gridfold.reading.SensorNames;
  */
 public record SensorIds(int size, int[] offsets, byte[] text) implements SensorNames {
   public static final SensorIds NONE = new SensorIds(0, new int[1], new byte[0]);
+
+  long heapBytes() {
+    return size == 0
+        ? 0
+        : HeapArrays.taken(text.length) + HeapArrays.taken((long) Integer.BYTES * offsets.length);
+  }
+
+  void addTo(HeapArrays arrays) {
+    arrays.add(text, heapBytes());
+  }
 
   @Override
   public int id(int code, byte[] into, int at) {

@@ -74,6 +74,11 @@ final class SlabFiles {
     return files;
   }
 
+  /** The same as {@link #until} gives, with no way to any later part. */
+  SlabFiles endingAt(int endBin) {
+    return new SlabFiles(until(endBin), trimmedRows, new Next());
+  }
+
   private static List<SlabFile> append(List<SlabFile> files, SlabFile part) {
     return Stream.concat(files.stream(), Stream.of(part)).toList();
   }

@@ -68,7 +68,8 @@ public final class SlabSalvage {
     for (SlabFile file : files) {
       long lostRows = file.rows();
       SlabVersion version = StoredSlab.apart(new SlabFiles(withEarlierParts(file))).version();
-      var rows = new ScannedRows(new SlabScan(version, file.bounds(), 1, _ -> {}));
+      var rows =
+          new ScannedRows(new SlabScan(version, file.bounds(), 1, SlabScan.MOST_ROWS, _ -> {}));
       while (next(rows) instanceof Rows some) {
         lostRows -= some.size();
         saved.accept(some);

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * memory and in every file. One thread uses it at a time.
  */
 public final class SlabScan {
-  private static final int MOST_ROWS = 32_000;
+  static final int MOST_ROWS = 32_000;
 
   /** The batch, in arrays that the next one overwrites. */
   public final int[] lons;
@@ -70,7 +70,12 @@ public final class SlabScan {
   /**
    * If {@code onDamage} returns, it leaves out the leaf or the batch that a damaged page spoils.
    */
-  SlabScan(SlabVersion version, Box box, int binsAtOnce, Consumer<DamagedFileException> onDamage) {
+  SlabScan(
+      SlabVersion version,
+      Box box,
+      int binsAtOnce,
+      int batchRows,
+      Consumer<DamagedFileException> onDamage) {
     this.version = version;
     this.box = box;
     this.binsAtOnce = binsAtOnce;
@@ -81,7 +86,7 @@ public final class SlabScan {
     if (!box.overlaps(version.bounds()) || version.rows() == 0) {
       cells = 0;
     }
-    int room = cells == 0 ? 0 : Math.min(MOST_ROWS, version.rows());
+    int room = cells == 0 ? 0 : Math.min(batchRows, version.rows());
     lons = new int[room];
     lats = new int[room];
     times = new long[room];

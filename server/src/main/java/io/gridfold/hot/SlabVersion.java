@@ -79,6 +79,21 @@ public final class SlabVersion {
     return now.equals(files) ? this : new SlabVersion(stored, now, endBin, rowsEver, place, ids);
   }
 
+  /**
+   * Those of its bins that are saved by now, which need no ids in the heap. Its hold covers them.
+   */
+  SlabVersion savedOnly() {
+    SlabFiles saved = files.endingAt(endBin);
+    return saved.endBin() >= endBin
+        ? new SlabVersion(stored, saved, endBin, rowsEver, place, SensorIds.NONE)
+        : new SlabVersion(stored, saved, saved.endBin(), saved.rowsEver(), place, SensorIds.NONE);
+  }
+
+  /** The same size and times, for a slab that has closed. Its unsaved rows cannot be read. */
+  SlabVersion withoutIds() {
+    return new SlabVersion(stored, files, endBin, rowsEver, place, SensorIds.NONE);
+  }
+
   public long fromMillis() {
     return millis(firstBin);
   }
@@ -124,10 +139,15 @@ public final class SlabVersion {
 
   /** The same with codes in place of the sensors' ids. */
   public SlabScan columns(Box box) {
+    return columns(box, SlabScan.MOST_ROWS);
+  }
+
+  SlabScan columns(Box box, int batchRows) {
     return new SlabScan(
         this,
         box,
         HotShape.MOST_SLAB_BINS,
+        batchRows,
         damage -> {
           throw damage;
         });

@@ -251,6 +251,8 @@ public final class StoredSlab {
    */
   synchronized void close(Supplier<? extends RuntimeException> error) {
     tooLate = error;
+    // Whoever still reads the unsaved bins has their ids, and counts them.
+    version = version.withoutIds();
     while (residents.size() > (files.endBin() < version.endBin ? 1 : 0)) {
       freeOldest();
     }

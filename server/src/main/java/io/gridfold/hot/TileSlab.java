@@ -17,8 +17,8 @@ public final class TileSlab {
    */
   public record At(TileSlab slab, SlabVersion rows, CutsByTime cuts, boolean finished) {
     /** Its rows in a box that a scan may want, in small batches. */
-    Iterator<StoredRows> scan(Box box, Scan scan) {
-      SlabScan columns = rows.columns(box.intersect(cuts.since(scan.sinceCut())));
+    Iterator<StoredRows> scan(Box box, Scan scan, int batchRows) {
+      SlabScan columns = rows.columns(box.intersect(cuts.since(scan.sinceCut())), batchRows);
       return StoredRows.of(
           scan.sensorBytes() instanceof byte[] sensor
               ? new OneSensorsRows(columns, sensor)
@@ -46,6 +46,10 @@ public final class TileSlab {
     /** Where it would begin if it were trimmed to a time. */
     public long trimmedFromMillis(long millis) {
       return rows.millis(Math.min(rows.binAt(millis), rows.endBin - 1));
+    }
+
+    At savedOnly() {
+      return new At(slab, rows.savedOnly(), cuts, finished);
     }
 
     At refreshed() {

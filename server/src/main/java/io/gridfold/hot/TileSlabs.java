@@ -58,10 +58,7 @@ final class TileSlabs {
   long endedIdsBytes() {
     long bytes = 0;
     for (TileSlab slab : all) {
-      SensorIds ids = slab.stored.version().ids;
-      if (slab.finished && ids.size() > 0) {
-        bytes += ids.text().length + (long) Integer.BYTES * ids.offsets().length;
-      }
+      bytes += slab.finished ? slab.stored.version().ids.heapBytes() : 0;
     }
     return bytes;
   }

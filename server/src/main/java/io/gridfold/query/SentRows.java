@@ -39,6 +39,7 @@ final class SentRows {
   /** Forgets the section, and says whether exactly the earlier cursors' rows were left out. */
   boolean endSection() {
     boolean exact = leftOut == earlier;
+    hashes = new long[0];
     size = 0;
     earlier = 0;
     leftOut = 0;

@@ -7,6 +7,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.BulkCalls;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
 import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.tile.TileMessage.NextPage;
@@ -133,7 +134,9 @@ final class ShareReader {
     long rows =
         Math.max(
             Math.ceilDiv(context.tuning().tileMaxRows(), 4), context.tuning().pageBytes() / 16);
-    return Math.min(rows, (long) factor * SentRows.MOST_ROWS);
+    // The rows that are remembered must fit in the stream's lease, beside its pages.
+    int remembered = Rows.batchSize(Math.max(context.tuning().pageBytes() / 2, 1 << 16));
+    return Math.min(rows, (long) factor * Math.min(remembered, SentRows.MOST_ROWS));
   }
 
   private void onReply(@Nullable ScanPage reply, int tries) {

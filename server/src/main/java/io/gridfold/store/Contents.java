@@ -7,6 +7,7 @@ import io.gridfold.cell.Sieve;
 import io.gridfold.cell.Tail;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Hold;
+import io.gridfold.env.OutdatedException;
 import io.gridfold.env.Work;
 import io.gridfold.hot.HotVersion;
 import io.gridfold.piece.TilePieces;
@@ -15,6 +16,7 @@ import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.StoredRows;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +80,7 @@ final class Contents {
   private @Nullable Mark mark;
   private @Nullable Settled settled;
   private volatile boolean closed;
+  private volatile boolean forgotten;
 
   Contents(NodeStores node, long cut, List<TileFile> files, HotVersion hot, Job folding) {
     this.node = node;
@@ -321,6 +324,34 @@ final class Contents {
     if (!news.isEmpty()) {
       folding.run();
     }
+  }
+
+  /**
+   * Once it is closed. A slow reader's version still leads here, and must keep only its own rows.
+   */
+  void forgetUnsavedLater() {
+    // Unless some reader leads here, it all goes at once.
+    var weak = new WeakReference<>(this);
+    node.mappings.closeLater(() -> {
+      if (weak.get() instanceof Contents left) {
+        left.forgetUnsaved();
+      }
+    });
+  }
+
+  /** The newest version for a reader, or throws {@link OutdatedException} if it is not whole. */
+  Version wholeVersion() {
+    Version now = version;
+    if (forgotten) {
+      throw new OutdatedException();
+    }
+    return now;
+  }
+
+  private synchronized void forgetUnsaved() {
+    forgotten = true;
+    open = null;
+    version = version.savedOnly();
   }
 
   boolean isClosed() {

@@ -254,9 +254,14 @@ final class Folder {
 
   /** Hands on all the rows of a head's file, or throws {@link DamagedFileException}. */
   void readHead(Manifest.Entry file, Consumer<Rows> sink) {
+    readHead(file, Long.MAX_VALUE, sink);
+  }
+
+  /** The same, with about so many bytes of its ids in the heap at a time. */
+  void readHead(Manifest.Entry file, long idBytes, Consumer<Rows> sink) {
     checkSize(file);
     check(file).advance(Long.MAX_VALUE);
-    if (!HeadFile.read(disk, pathOf(file.name()), sink)) {
+    if (!HeadFile.read(disk, pathOf(file.name()), idBytes, sink)) {
       throw new DamagedFileException(pathOf(file.name()), "it fails its checksum");
     }
     checkSize(file);

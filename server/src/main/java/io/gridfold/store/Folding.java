@@ -58,6 +58,8 @@ final class Folding {
     if (contents.isClosed()) {
       index.close();
       now.version().pieces().close();
+      side = null;
+      contents.forgetUnsavedLater();
       if (unsettled != null) {
         contents.clearMark();
         unsettled.result().completeExceptionally(new IllegalStateException("the store is closed"));

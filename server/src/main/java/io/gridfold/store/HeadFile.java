@@ -56,28 +56,38 @@ final class HeadFile implements TileFile, Mappable {
 
   /** Hands on the rows of each sound frame, and says whether all were. */
   static boolean read(Disk disk, String path, Consumer<Rows> sink) {
+    return read(disk, path, Long.MAX_VALUE, sink);
+  }
+
+  /** The same in passes, each of which holds about so many bytes of ids, and gives their rows. */
+  static boolean read(Disk disk, String path, long idBytes, Consumer<Rows> sink) {
     long size = disk.size(path);
-    long at = 0;
     boolean sound = true;
-    var frames = new HeadFrames();
-    while (at + HEADER_BYTES <= size) {
-      ByteBuffer header = ByteBuffer.wrap(disk.read(path, at, HEADER_BYTES));
-      int length = header.getInt();
-      at += HEADER_BYTES;
-      if (length < Integer.BYTES || length > size - at) {
-        return false;
+    for (long idsFrom = 0, idsUntil; idsFrom < size; idsFrom = idsUntil) {
+      idsUntil = size;
+      var frames = new HeadFrames();
+      long at = idsFrom;
+      while (at + HEADER_BYTES <= size) {
+        ByteBuffer header = ByteBuffer.wrap(disk.read(path, at, HEADER_BYTES));
+        int length = header.getInt();
+        if (length < Integer.BYTES || length > size - at - HEADER_BYTES) {
+          return false;
+        }
+        byte[] body = disk.read(path, at + HEADER_BYTES, length);
+        if (header.getInt() != Checksums.crc32c(body)) {
+          sound = false;
+        } else if (!HeadFrames.isOne(body)) {
+          sink.accept(RowsCodec.decode(Arrays.copyOfRange(body, Integer.BYTES, length)));
+        } else if (HeadFrames.hasIds(body) && at - idsFrom > idBytes) {
+          idsUntil = Math.min(idsUntil, at);
+        } else {
+          frames.read(body, sink);
+        }
+        at += HEADER_BYTES + length;
       }
-      byte[] body = disk.read(path, at, length);
-      at += length;
-      if (header.getInt() != Checksums.crc32c(body)) {
-        sound = false;
-      } else if (HeadFrames.isOne(body)) {
-        frames.read(body, sink);
-      } else {
-        sink.accept(RowsCodec.decode(Arrays.copyOfRange(body, Integer.BYTES, length)));
-      }
+      sound &= at == size;
     }
-    return sound && at == size;
+    return sound;
   }
 
   static int rows(Manifest.Entry file) {

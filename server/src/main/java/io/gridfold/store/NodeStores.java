@@ -11,6 +11,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.HeapShare;
+import io.gridfold.env.MemoryQueue;
 import io.gridfold.env.Meters;
 import io.gridfold.hot.HotMemory;
 import io.gridfold.piece.PieceMemory;
@@ -49,6 +50,7 @@ final class NodeStores implements Stores {
   private final LongConsumer builtRows;
   private final LongConsumer cellSplits;
   private final Disk disk;
+  private final SavedHeads heads;
   final Mappings mappings;
   final Workspaces workspaces = new Workspaces();
 
@@ -92,6 +94,7 @@ final class NodeStores implements Stores {
     this.settings = settings;
     merging = new RoomQueue(settings.mergingRows());
     policy = new MergePolicy(settings);
+    heads = new SavedHeads(this, settings);
     filters = new Filters(settings.bytesFor(HeapShare.FILTERS));
     totalsCache =
         new TotalsCache(
@@ -128,7 +131,7 @@ final class NodeStores implements Stores {
   public TileStore create(String path, Consumer<DamagedFileException> onDamage) {
     var folder = new Folder(disk, mappings, path);
     folder.clear();
-    return new Store(this, folder, null, List.of(), onDamage);
+    return new Store(this, folder, null, List.of(), heads.newClaim(), onDamage);
   }
 
   @Override
@@ -142,7 +145,30 @@ final class NodeStores implements Stores {
     manifest = folder.outline(manifest);
     List<TileFile> segments = folder.load(manifest);
     folder.sweep(manifest);
-    return new Store(this, folder, manifest, segments, onDamage);
+    return open(folder, manifest, segments, onDamage);
+  }
+
+  private Store open(
+      Folder folder,
+      Manifest manifest,
+      List<TileFile> files,
+      Consumer<DamagedFileException> onDamage) {
+    MemoryQueue.Claim headRoom = heads.newClaim();
+    try {
+      if (SavedHeads.admit(files, headRoom)) {
+        return new Store(this, folder, manifest, files, headRoom, onDamage);
+      }
+      List<TileFile> sealed = heads.sealed(files, folder);
+      var headless =
+          new Manifest(
+              manifest.cut(), sealed.stream().map(TileFile::file).toList(), manifest.origin());
+      folder.commit(headless);
+      return new Store(this, folder, headless, sealed, headRoom, onDamage);
+    } catch (DiskFullException | DamagedFileException e) {
+      headRoom.set(0);
+      folder.abandon();
+      throw e;
+    }
   }
 
   @Override
@@ -156,7 +182,7 @@ final class NodeStores implements Stores {
       Manifest manifest = folder.adopt(copy, copied);
       List<TileFile> segments = folder.load(manifest);
       folder.commit(manifest);
-      return new Store(this, folder, manifest, segments, onDamage);
+      return open(folder, manifest, segments, onDamage);
     } catch (DiskFullException | DamagedFileException e) {
       folder.abandon();
       throw e;

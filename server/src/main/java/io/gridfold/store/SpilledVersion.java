@@ -3,6 +3,7 @@ package io.gridfold.store;
 import io.gridfold.env.Checksums;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
+import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Hold;
 import io.gridfold.env.OutdatedException;
 import io.gridfold.env.Turn;
@@ -19,9 +20,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Some box of a version, with the rows of its head and tails moved to a file, so that a slow reader
- * keeps none of them in the heap. The file has a name only while it is written. The caller goes on
- * holding the version's own files. Any thread may read it.
+ * Some box of a version, with the rows of its head, tails and unsaved bins moved to a file, so that
+ * a slow reader keeps neither them nor their sensors in the heap. The file has a name only while it
+ * is written. The caller goes on holding the version's own files. Any thread may read it.
  */
 public final class SpilledVersion implements Scannable, Hold {
   /** One is written at a time. */
@@ -41,27 +42,31 @@ public final class SpilledVersion implements Scannable, Hold {
     this.disk = disk;
   }
 
-  /** Blocks on the disk, and may throw {@link io.gridfold.env.DiskFullException}. */
-  public static SpilledVersion write(TileVersion whole, Box box, Disk disk) {
+  /**
+   * Blocks on the disk. Throws {@link DiskFullException} if it would leave less than so many bytes
+   * free.
+   */
+  public static SpilledVersion write(TileVersion whole, Box box, Disk disk, long leftBytes) {
     var version = (Version) whole;
+    Version saved = version.savedOnly();
+    var parts = new ArrayList<>(version.hot().binScansBeyond(saved.hot(), box));
+    parts.addAll(version.heapScans(box, Scan.ALL));
+    long roomBytes = disk.freeBytes() - leftBytes;
     var pages = new ArrayList<Page>();
     try {
       try (Disk.Output out = disk.create(FILE)) {
-        for (var part : version.heapScans(box, Scan.ALL)) {
-          part.get().forEachRemaining(batch -> append(batch, out, pages));
+        for (var part : parts) {
+          part.get().forEachRemaining(batch -> append(batch, out, pages, roomBytes));
         }
       }
       return new SpilledVersion(
-          version.with(version.segments(), version.hot().withoutHead(), Tails.NONE),
-          pages,
-          pages.isEmpty() ? MemorySegment.NULL : disk.map(FILE),
-          disk);
+          saved, pages, pages.isEmpty() ? MemorySegment.NULL : disk.map(FILE), disk);
     } finally {
       disk.deleteIfRoom(FILE);
     }
   }
 
-  private static void append(StoredRows batch, Disk.Output out, List<Page> pages) {
+  private static void append(StoredRows batch, Disk.Output out, List<Page> pages, long roomBytes) {
     Turn.giveWay();
     if (batch.rows().size() > 0) {
       byte[] bytes = batch.encode();
@@ -72,6 +77,9 @@ public final class SpilledVersion implements Scannable, Hold {
               pages.isEmpty() ? 0 : pages.getLast().offset + pages.getLast().length,
               bytes.length,
               Checksums.crc32c(bytes)));
+      if (pages.getLast().offset + bytes.length > roomBytes) {
+        throw new DiskFullException(FILE);
+      }
       out.append(ByteBuffer.wrap(bytes));
     }
   }

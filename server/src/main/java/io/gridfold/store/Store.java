@@ -1,6 +1,7 @@
 package io.gridfold.store;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.MemoryQueue;
 import io.gridfold.hot.HotIndex;
 import io.gridfold.hot.HotVersion;
 import io.gridfold.hot.ReplicaRank;
@@ -28,12 +29,17 @@ final class Store implements TileStore {
   private final Folding folds;
   private final Job folding;
 
+  /** What its saved head has of {@link SavedHeads}. */
+  private final MemoryQueue.Claim headRoom;
+
   Store(
       NodeStores node,
       Folder folder,
       @Nullable Manifest manifest,
       List<TileFile> stored,
+      MemoryQueue.Claim headRoom,
       Consumer<DamagedFileException> onDamage) {
+    this.headRoom = headRoom;
     this.node = node;
     folding = new Job(node.folding, this::fold);
     index =
@@ -122,7 +128,7 @@ final class Store implements TileStore {
 
   @Override
   public TileVersion current() {
-    return contents.version();
+    return contents.wholeVersion();
   }
 
   @Override
@@ -133,6 +139,7 @@ final class Store implements TileStore {
   @Override
   public CompletableFuture<Checkpoint> checkpoint() {
     var result = new CompletableFuture<Checkpoint>();
+    var _ = result.thenRun(() -> headRoom.set(0));
     contents.requestMark(result);
     folding.run();
     return result;
@@ -175,6 +182,7 @@ final class Store implements TileStore {
 
   @Override
   public CompletableFuture<Void> close() {
+    headRoom.set(0);
     return files.close();
   }
 }

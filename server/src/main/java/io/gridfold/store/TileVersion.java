@@ -1,5 +1,6 @@
 package io.gridfold.store;
 
+import io.gridfold.env.HeapArrays;
 import io.gridfold.env.Hold;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -31,6 +32,9 @@ public interface TileVersion extends Scannable {
 
   /** Keeps it whole. Throws {@link OutdatedException} if it is too late. */
   Hold hold();
+
+  /** Its tails, head and tables of sensors, which it may share with other versions of the store. */
+  HeapArrays heapArrays();
 
   /** Adds the readings that lie in both the clip and the buckets, and that the buckets select. */
   void aggregate(Box clip, Buckets buckets, Totals totals);

@@ -5,6 +5,7 @@ import io.gridfold.cell.Part;
 import io.gridfold.cell.Search;
 import io.gridfold.cell.Tail;
 import io.gridfold.cell.TotalsCache;
+import io.gridfold.env.HeapArrays;
 import io.gridfold.env.Hold;
 import io.gridfold.hot.HotVersion;
 import io.gridfold.piece.NumberedRows;
@@ -160,6 +161,19 @@ record Version(
   @Override
   public Hold hold() {
     return Hold.ofAll(List.of(segments::hold, hot::hold));
+  }
+
+  @Override
+  public HeapArrays heapArrays() {
+    var arrays = new HeapArrays();
+    tails.all().forEach(tail -> arrays.add(tail.contents().timeMillis(), tail.memoryBytes()));
+    hot.addTo(arrays);
+    return arrays;
+  }
+
+  /** Those of its rows that are in files. */
+  Version savedOnly() {
+    return with(segments, hot.savedOnly(), Tails.NONE);
   }
 
   /** Whether a checkpoint would put some rows where they can stay, or may have to later. */

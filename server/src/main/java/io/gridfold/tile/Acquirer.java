@@ -306,6 +306,11 @@ final class Acquirer {
     private void failOnDisk(RuntimeException failure) {
       if (failure instanceof DamagedFileException) {
         replica.releaseMapped();
+      } else if (opening.contains(replica)) {
+        // Its files are sound, but their head must become segments.
+        replica.triedOwnFiles = false;
+        context.loop().schedule(Tuning.SECONDS, () -> fail(String.valueOf(failure.getMessage())));
+        return;
       }
       fail(String.valueOf(failure.getMessage()));
     }

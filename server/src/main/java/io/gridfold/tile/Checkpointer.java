@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -60,7 +61,11 @@ final class Checkpointer {
   private final LongConsumer timer;
   private final LongConsumer memoryGauge;
   private long memoryBytes;
+
+  /** What hot indexes, hand-overs and exports have of the tails' share. */
   private long borrowedBytes;
+
+  private long exportsBytes;
   private long unfoldedRows;
   private long retryAtNanos;
 
@@ -79,6 +84,11 @@ final class Checkpointer {
    */
   boolean hasRoom() {
     return memoryBytes + borrowedBytes < shareBytes() && !hasTooManyTails();
+  }
+
+  /** Takes what exports hold beyond their own share, which tails must then do without. */
+  void lendToExports(long bytes) {
+    exportsBytes = bytes;
   }
 
   private long shareBytes() {
@@ -116,9 +126,27 @@ final class Checkpointer {
     var held = tiles.awake().stream().filter(replica -> replica.follower != null).toList();
 
     choose(stores.isBuildingMuch(), running.isEmpty() && stores.needsCheckpoint());
+    trimVersions(held);
     if (hasTooManyTails()) {
       // Open tails would otherwise wait for the very rows that they keep out.
       held.forEach(replica -> follower(replica).store.foldTail());
+    }
+  }
+
+  /** Old versions have what is left of the share. Those that keep most go first. */
+  private void trimVersions(List<Replica> held) {
+    record Old(Versions versions, long bytes) {}
+    List<Old> all =
+        held.stream()
+            .map(replica -> follower(replica).versions)
+            .map(versions -> new Old(versions, versions.oldBytes()))
+            .filter(old -> old.bytes > 0)
+            .sorted(Comparator.comparingLong(old -> -old.bytes))
+            .toList();
+    long excess =
+        all.stream().mapToLong(Old::bytes).sum() + memoryBytes + borrowedBytes - shareBytes();
+    for (Old old : all) {
+      excess -= old.versions.free(Math.min(excess, old.bytes), context.nowNanos());
     }
   }
 
@@ -143,9 +171,12 @@ final class Checkpointer {
     memoryBytes = 0;
     unfoldedRows = 0;
     long oldestNanos = 0;
+    long lentBytes = exportsBytes + Math.min(stores.borrowedBytes(), shareBytes() / 2);
     for (Replica replica : tiles.awake()) {
       if (replica.follower instanceof Follower adding) {
         onAdding(adding);
+      } else if (replica.busy && replica.tile.isPlanned()) {
+        lentBytes += replica.takenOverBytes;
       }
       if (replica.follower instanceof Follower follower && follower.dirtyNanos() > 0) {
         TileStore.Size size = follower.store.size();
@@ -160,7 +191,8 @@ final class Checkpointer {
       }
     }
     memoryGauge.accept(memoryBytes);
-    borrowedBytes = Math.min(stores.borrowedBytes(), shareBytes() / 2);
+    // Cuts must go on, since the borrowers may be waiting for one.
+    borrowedBytes = Math.min(lentBytes, shareBytes() / 4 * 3);
     double memoryDue = 2 * memoryFill();
     double due = Math.max(memoryDue, oldestNanos / (1.5 * context.tuning().checkpointNanos()));
     var backlogs = new Backlogs(unfoldedFill(), Math.clamp(due - 1, 0, 1));

@@ -67,7 +67,7 @@ final class Follower {
   private final Context context;
   private final int tile;
   private final Host host;
-  private final Versions versions = new Versions();
+  final Versions versions = new Versions();
   private final MergeLag mergeLag;
 
   /** As they were when it began. It ends with the next loss that is accepted for its tile. */

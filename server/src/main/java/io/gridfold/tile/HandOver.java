@@ -70,6 +70,7 @@ final class HandOver {
           return store.size();
         },
         size -> {
+          attempt.replica.takenOverBytes = size.memoryBytes();
           if (size.memoryBytes() > context.tuning().bytesFor(HeapShare.UNSEALED_ROWS) / 12) {
             context.loop().after(store.checkpoint(), _ -> next(export, store), this::fail);
           } else {

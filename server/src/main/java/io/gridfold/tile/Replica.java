@@ -55,6 +55,9 @@ final class Replica {
   /** The copy that is under way, from its first bytes on. */
   @Nullable TileCopy copy;
 
+  /** The tails of its hand-over, while that is under way. */
+  long takenOverBytes;
+
   int attempts;
   long retryAtNanos;
 

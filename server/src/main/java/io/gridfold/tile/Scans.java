@@ -3,6 +3,7 @@ package io.gridfold.tile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.OutdatedException;
+import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
@@ -19,10 +20,12 @@ import io.gridfold.tile.TileMessage.ScanPage;
 import io.gridfold.tile.TileMessage.ScanStart;
 import io.gridfold.tile.TileMessage.ScansHeld;
 import io.gridfold.tile.TileMessage.Share;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +35,11 @@ public final class Scans {
   private static final int ROW_BYTES = 40;
 
   /** One reader's share. */
-  private static final class Held {
+  private final class Held {
     final ScanPins.Pin pin;
     int lastCursor = -1;
     @Nullable Paging paging;
+    long askedAtNanos;
 
     Held(ScanPins.Pin pin) {
       this.pin = pin;
@@ -45,12 +49,14 @@ public final class Scans {
       if (paging != null) {
         paging.ended = true;
         paging = null;
+        countCursor(this, false);
       }
     }
   }
 
   private static final class Paging {
     final Scannable version;
+    final boolean mayRepeat;
 
     /** Used by one heavy task at a time, while {@code reading}. */
     final SectionCursor cursor;
@@ -65,6 +71,7 @@ public final class Scans {
 
     Paging(Scannable version, ScanStart start) {
       this.version = version;
+      mayRepeat = start.scan().mayRepeat();
       cursor = new SectionCursor(version, start.scan(), start.boxes(), start.sectionRows());
     }
   }
@@ -72,12 +79,20 @@ public final class Scans {
   private final Context context;
   private final Tiles tiles;
   private final ScanPins pins;
+  private final ScanMemory memory;
+  private final Pacer evictor;
+
+  /** Those whose cursors have more to give. */
+  private final Set<Held> withCursors = new LinkedHashSet<>();
+
   private final Leases<NavigableMap<Integer, Held>> reads;
 
   public Scans(Context context, Tiles tiles) {
     this.context = context;
     this.tiles = tiles;
-    pins = new ScanPins(context, this::dropStaleCursors);
+    memory = new ScanMemory(context.tuning(), tiles.checkpointer()::lendToExports);
+    evictor = new Pacer(context.loop(), () -> Tiles.TICK_NANOS, this::dropIdleCursors);
+    pins = new ScanPins(context, tiles, memory, this::dropStaleCursors);
     reads = new Leases<>(context.loop(), 30 * Tuning.SECONDS, this::letGo);
   }
 
@@ -138,6 +153,7 @@ public final class Scans {
       paging.number++;
       paging.lastCall = ask.call();
       paging.reading = true;
+      held.askedAtNanos = context.nowNanos();
       Outcome failed = Outcome.failed(context.map());
       context
           .loop()
@@ -147,6 +163,9 @@ public final class Scans {
               page -> {
                 paging.reading = false;
                 paging.page = page;
+                if (page.rest().isEmpty() && !paging.ended) {
+                  countCursor(held, false);
+                }
                 reply(from, paging);
               });
     }
@@ -158,6 +177,10 @@ public final class Scans {
         && held.pin.version instanceof Scannable version
         && ask.cursor() > held.lastCursor) {
       held.dropCursor();
+      if (!memory.hasRoom()) {
+        return Outcome.BEHIND;
+      }
+      countCursor(held, true);
       held.lastCursor = ask.cursor();
       held.paging = new Paging(version, start);
     }
@@ -176,7 +199,7 @@ public final class Scans {
         && replica.follower instanceof Follower follower)) {
       return Outcome.ABSENT;
     }
-    if (cut > context.view().cut() || !follower.hasReached(cut)) {
+    if (cut > context.view().cut() || !follower.hasReached(cut) || !memory.hasRoom()) {
       return Outcome.BEHIND;
     }
     if (!(replica.kept.contains(share.clip())
@@ -188,6 +211,30 @@ public final class Scans {
       return Outcome.DONE;
     } catch (OutdatedException _) {
       return Outcome.OUTDATED;
+    }
+  }
+
+  private void countCursor(Held held, boolean open) {
+    if (open) {
+      withCursors.add(held);
+      evictor.later();
+    } else {
+      withCursors.remove(held);
+    }
+    memory.setCursors(withCursors.size());
+  }
+
+  /** A reader then begins its section again. One that would repeat its rows might never end. */
+  private void dropIdleCursors() {
+    for (Held held : List.copyOf(withCursors)) {
+      evictor.later();
+      if (memory.cursorsMustShrink()
+          && context.nowNanos() - held.askedAtNanos > Tuning.SECONDS
+          && held.paging instanceof Paging paging
+          && !paging.reading
+          && !paging.mayRepeat) {
+        held.dropCursor();
+      }
     }
   }
 

@@ -7,14 +7,30 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's versions of the last two seconds. Each holds from its cut until the next. Owned by
- * the main loop.
+ * A replica's versions of the last two seconds, or fewer while memory is short. Each holds from its
+ * cut until the next. Owned by the main loop.
  */
 final class Versions {
   /** A query's second attempt must still find its cut. */
   private static final long KEEP_NANOS = Retry.OWED_AFTER_NANOS + Tuning.SECONDS / 2;
 
-  private record Kept(long cut, TileVersion version, long atNanos) {}
+  /** A query's first attempt finds its cut however short memory is. */
+  private static final long LEAST_NANOS = Tuning.SECONDS / 4;
+
+  private static final class Kept {
+    final long cut;
+    final long atNanos;
+    TileVersion version;
+
+    /** The heap that no later version needs, or -1 while the next may yet be rearranged. */
+    long ownBytes = -1;
+
+    Kept(long cut, TileVersion version, long atNanos) {
+      this.cut = cut;
+      this.version = version;
+      this.atNanos = atNanos;
+    }
+  }
 
   private final ArrayDeque<Kept> kept = new ArrayDeque<>();
 
@@ -32,8 +48,7 @@ final class Versions {
 
   /** Swaps the newest version for one with the same readings. */
   void rearrange(TileVersion version) {
-    Kept last = kept.removeLast();
-    kept.add(new Kept(last.cut, version, last.atNanos));
+    kept.getLast().version = version;
   }
 
   /** The version at a cut, or null if it is older than those kept. */
@@ -46,13 +61,46 @@ final class Versions {
     return null;
   }
 
-  void expire(long nowNanos) {
-    while (kept.size() > 1) {
-      Kept first = kept.removeFirst();
-      if (nowNanos - kept.getFirst().atNanos < KEEP_NANOS) {
-        kept.addFirst(first);
-        return;
-      }
+  /** The heap that only the versions before the newest keep. */
+  long oldBytes() {
+    long bytes = 0;
+    Kept earlier = null;
+    for (Kept later : kept) {
+      bytes += earlier == null ? 0 : ownBytes(earlier, later);
+      earlier = later;
     }
+    return bytes;
+  }
+
+  private long ownBytes(Kept one, Kept next) {
+    if (one.ownBytes >= 0) {
+      return one.ownBytes;
+    }
+    long bytes = one.version.heapArrays().bytesBeyond(next.version.heapArrays());
+    one.ownBytes = next.equals(kept.getLast()) ? -1 : bytes;
+    return bytes;
+  }
+
+  /** Drops the oldest early, to free so many of the {@link #oldBytes}. Returns how many it has. */
+  long free(long wantedBytes, long nowNanos) {
+    long freed = 0;
+    while (freed < wantedBytes && removeReplaced(nowNanos - LEAST_NANOS) instanceof Kept gone) {
+      freed += ownBytes(gone, kept.getFirst());
+    }
+    return freed;
+  }
+
+  void expire(long nowNanos) {
+    while (removeReplaced(nowNanos - KEEP_NANOS) != null) {}
+  }
+
+  /** Removes the oldest, if the next had come by a time. */
+  private @Nullable Kept removeReplaced(long byNanos) {
+    Kept first = kept.removeFirst();
+    if (!kept.isEmpty() && byNanos - kept.getFirst().atNanos >= 0) {
+      return first;
+    }
+    kept.addFirst(first);
+    return null;
   }
 }

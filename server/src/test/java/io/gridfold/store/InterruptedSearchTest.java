@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.env.HeapArrays;
 import io.gridfold.env.Hold;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
@@ -83,6 +84,11 @@ class InterruptedSearchTest {
 
   private TileVersion withFalseStarts(TileVersion version) {
     return new TileVersion() {
+      @Override
+      public HeapArrays heapArrays() {
+        throw new UnsupportedOperationException();
+      }
+
       @Override
       public Hold hold() {
         return Hold.NONE;

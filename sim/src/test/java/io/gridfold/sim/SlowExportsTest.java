@@ -20,6 +20,7 @@ import io.gridfold.sim.world.World;
 import io.gridfold.store.SpilledVersion;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,30 +49,59 @@ class SlowExportsTest {
 
   private Rig rig = Rig.start(world, settings, 1, 1);
   private Member node = rig.anyNode();
+  private long written;
 
   @Test
   void theirRowsGoToTheDiskOnceTheyHoldOverAnEighthOfTheHeap() {
+    var exports = new ArrayList<Export>();
+    var expected = new ArrayList<Long>();
+    while (exports.size() < 3) {
+      writeMany();
+      exports.add(open());
+      expected.add(written);
+      writeUntilSealed();
+      assertEquals(exports.size() - 1, spills());
+    }
+    assertEquals(expected, readLate(exports));
+    assertEquals(written, count(open()));
+    assertFalse(node.host().disk().paths().contains(SpilledVersion.FILE));
+  }
+
+  @Test
+  void rowsThatTheStoreStillHasCostThemNothing() {
     long rows = writeMany();
     assertEquals(List.of(rows, rows + 2, rows + 4), lingerAtThreeCuts());
-    assertEquals(2, spills());
-    assertEquals(rows + 6, count(open()));
-    assertFalse(node.host().disk().paths().contains(SpilledVersion.FILE));
+    assertEquals(0, spills());
+  }
+
+  @Test
+  void moreThanHaveRoomForTheirCursorsAllFinishAndRepeatNone() {
+    long rows = writeMany();
+    var read = new LinkedHashMap<Export, Integer>();
+    while (read.size() < 80) {
+      Export export = open();
+      read.put(export, await(export::next).join().orElseThrow().rows().size());
+    }
+    read.forEach((export, first) -> assertEquals(rows, first + count(export)));
   }
 
   @Test
   void oneThatIsHalfReadWhenItsRowsMoveRepeatsNone() {
     long rows = writeMany();
     Export first = open();
-    write(2);
+    writeUntilSealed();
+    writeMany();
     Export second = open();
+    rows += written;
     long read = 0;
     for (Export export : List.of(first, second)) {
       read += await(export::next).join().orElseThrow().rows().size();
     }
-    assertTrue(read > 0 && read < 2 * rows);
+    assertTrue(read > 0 && read < rows);
+    writeUntilSealed();
     List<Long> rest = readLate(List.of(first, second));
     assertEquals(1, spills());
-    assertEquals(2 * rows + 2, read + rest.getFirst() + rest.getLast());
+    assertEquals(rows, read + rest.getFirst() + rest.getLast());
   }
 
   /** Rows of one instant close no bin. */
@@ -85,7 +115,13 @@ class SlowExportsTest {
       write(first, 500, millis);
     }
     assertTrue(world.meters().last("gridfold_unsealed_bytes") < HEAP_BYTES / 50);
-    assertEquals(List.of(8_000L, 8_002L, 8_004L), lingerAtThreeCuts());
+    var exports = new ArrayList<Export>();
+    while (exports.size() < 3) {
+      exports.add(open());
+      write(0, 8_000, world.nowMillis());
+      write(0, 8_000, world.nowMillis());
+    }
+    assertEquals(List.of(8_000L, 24_000L, 40_000L), readLate(exports));
     assertTrue(spills() >= 2);
   }
 
@@ -174,6 +210,13 @@ class SlowExportsTest {
     return rows;
   }
 
+  private void writeUntilSealed() {
+    long seals = world.meters().count("gridfold_seals_total");
+    while (world.meters().count("gridfold_seals_total") == seals) {
+      write(4_000);
+    }
+  }
+
   private void write(int rows) {
     rig.health().await();
     write(0, rows, world.nowMillis());
@@ -189,6 +232,7 @@ class SlowExportsTest {
                     .mapToObj(i -> new Reading("car-" + i, millis, i, i, firstValue + i))
                     .toList());
     rig.insist("a write", outcome -> rig.client().write(node, batch, outcome));
+    written += rows;
     world.runFor(SECONDS);
   }
 

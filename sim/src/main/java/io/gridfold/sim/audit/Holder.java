@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * file goes. The world owns it.
  */
 final class Holder {
+  /** Room for any head, which would otherwise be rewritten on a disk that can only be read. */
+  private static final long CACHE_BYTES = 32 << 20;
+
   private record Found(String folder, long cut) {}
 
   final Member member;
@@ -63,7 +66,15 @@ final class Holder {
                 env.wallClock(),
                 new SimMeters(),
                 env.queryLoops()),
-            settings);
+            new StoreSettings(
+                settings.leafRows(),
+                settings.tailRows(),
+                settings.binRows(),
+                settings.slabRows(),
+                settings.segmentRows(),
+                settings.recentMillis(),
+                Math.max(settings.cacheBytes(), CACHE_BYTES),
+                settings.hotBytes()));
   }
 
   void onStart(long nowNanos) {
@@ -146,7 +157,12 @@ final class Holder {
   private @Nullable TileStore open(String folder) {
     try {
       new StoredTile(disk, folder).verify();
-      return stores.open(folder, _ -> {});
+      TileStore store = stores.open(folder, _ -> {});
+      if (store != null) {
+        // This gives its head's room back. It stays readable, since its jobs never run.
+        var _ = store.close();
+      }
+      return store;
     } catch (DamagedFileException _) {
       return null;
     }
