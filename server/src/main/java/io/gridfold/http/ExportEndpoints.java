@@ -34,7 +34,12 @@ record ExportEndpoints(Service service) {
   private static final Pattern PART = Pattern.compile("([0-9]{1,9})/([0-9]{1,9})");
 
   /** A stream's share is taken at its start, since a refusal in the middle would break it. */
-  private static final int STREAM_BYTES = 4 << 20;
+  private static final int LEAST_STREAM_BYTES = 4 << 20;
+
+  /** A larger node has larger pages, and remembers more of the rows that it has sent. */
+  private static final int MOST_STREAM_BYTES = 12 << 20;
+
+  private static final int STREAMS_IN_BETWEEN = 48;
 
   private record Form(
       String type,
@@ -110,6 +115,7 @@ record ExportEndpoints(Service service) {
         "a backup",
         () -> service.exportAll(scan, cut),
         catalog -> {
+          exchange.lease.grow(DatasetList.printingBytes(catalog.datasets()));
           var writer = new BackupWriter(catalog, scan.mayRepeat());
           return new Form(
               "application/octet-stream",
@@ -125,7 +131,11 @@ record ExportEndpoints(Service service) {
       String what,
       Supplier<CompletableFuture<Export>> opener,
       Function<Service.Catalog, Form> forms) {
-    exchange.lease.grow(STREAM_BYTES);
+    exchange.lease.grow(
+        Math.clamp(
+            exchange.lease.mostBytes() / STREAMS_IN_BETWEEN,
+            LEAST_STREAM_BYTES,
+            MOST_STREAM_BYTES));
     CompletableFuture<Export> opened = opener.get();
     exchange.onEnd(() -> {
       var _ = opened.thenAccept(Export::close);

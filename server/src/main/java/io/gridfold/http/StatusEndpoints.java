@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Supplier;
-import tools.jackson.core.JsonGenerator;
 
 /** The endpoints that tell how the node and the cluster are. */
 record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsText) {
@@ -64,12 +63,7 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
   }
 
   void datasets(Exchange exchange) {
-    exchange.await(
-        service.datasets(),
-        catalog -> {
-          Grant grant = exchange.permit.account().grant();
-          exchange.replyJson(Json.object(out -> write(catalog, grant, out)));
-        });
+    exchange.await(service.datasets(), catalog -> DatasetList.send(exchange, catalog));
   }
 
   void tags(Exchange exchange, Parameters parameters) {
@@ -87,27 +81,5 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
           }
           exchange.replyJson(Json.MAPPER.writeValueAsBytes(TagsJson.write(tags)));
         });
-  }
-
-  private static void write(Service.Catalog catalog, Grant grant, JsonGenerator out) {
-    out.writeNumberProperty("cut", catalog.cut());
-    out.writeArrayPropertyStart("datasets");
-    for (Service.DatasetInfo dataset : catalog.datasets()) {
-      if (!grant.covers(dataset.name())) {
-        continue;
-      }
-      out.writeStartObject();
-      out.writeStringProperty("name", dataset.name());
-      out.writeNumberProperty("retention_ms", dataset.retentionMillis());
-      out.writeNumberProperty("horizon_ms", dataset.horizonMillis());
-      if (!dataset.tags().isEmpty()) {
-        out.writePOJOProperty("tags", TagsJson.write(dataset.tags()));
-      }
-      if (catalog.ids().get(dataset.name()) instanceof Integer id) {
-        out.writeNumberProperty("id", id);
-      }
-      out.writeEndObject();
-    }
-    out.writeEndArray();
   }
 }

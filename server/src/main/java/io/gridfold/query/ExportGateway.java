@@ -6,6 +6,7 @@ import io.gridfold.api.Refusal.Reason;
 import io.gridfold.api.Service;
 import io.gridfold.env.Backoff;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.Context;
@@ -16,7 +17,6 @@ import io.gridfold.reading.Scan;
 import io.gridfold.tile.TileMessage.ScansHeld;
 import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +34,7 @@ public final class ExportGateway {
 
   /** What is asked for. With no {@code cut}, any fresh one will do. */
   private record Order(
-      Function<TileMap, List<Dataset>> datasets,
+      Function<TileMap, Listing> listing,
       List<Box> boxes,
       Scan scan,
       OptionalLong cut,
@@ -42,10 +42,14 @@ public final class ExportGateway {
       CompletableFuture<Export> done) {}
 
   /** One try at an order, at one cut. */
-  private record Opening(Order order, List<Dataset> datasets, ScanHolders holders) {}
+  private record Opening(Order order, Listing listing, ScanHolders holders) {}
 
   private final Context context;
   private final QueryGateway queries;
+  private final Pacer sweeper;
+
+  /** A timer for each would keep its export for seconds after that had ended. */
+  private final List<Order> orders = new ArrayList<>();
 
   /** By their reads. One stays for a while after it has opened, for the other replicas' replies. */
   private final Map<Long, Opening> openings = new HashMap<>();
@@ -53,12 +57,13 @@ public final class ExportGateway {
   public ExportGateway(Context context, QueryGateway queries) {
     this.context = context;
     this.queries = queries;
+    sweeper = new Pacer(context.loop(), () -> 50 * Tuning.MILLIS, this::sweep);
   }
 
   public void export(String dataset, List<Box> boxes, Scan scan, CompletableFuture<Export> done) {
     take(
         new Order(
-            map -> List.of(map.dataset(dataset)),
+            map -> Listing.of(List.of(map.dataset(dataset))),
             boxes,
             scan,
             OptionalLong.empty(),
@@ -67,7 +72,7 @@ public final class ExportGateway {
   }
 
   public void exportAll(Scan scan, OptionalLong cut, CompletableFuture<Export> done) {
-    take(new Order(TileMap::datasets, List.of(Box.ALL), scan, cut, context.nowNanos(), done));
+    take(new Order(TileMap::listing, List.of(Box.ALL), scan, cut, context.nowNanos(), done));
   }
 
   /** The datasets at a fresh cut, which is an export of no boxes. */
@@ -78,7 +83,7 @@ public final class ExportGateway {
         .after(opened, export -> done.complete(export.catalog()), done::completeExceptionally);
     take(
         new Order(
-            TileMap::datasets,
+            TileMap::listing,
             List.of(),
             Scan.ALL,
             OptionalLong.empty(),
@@ -94,18 +99,23 @@ public final class ExportGateway {
   }
 
   private void take(Order order) {
-    context
-        .loop()
-        .schedule(
-            Tuning.REQUEST_NANOS,
-            () -> {
-              if (!order.done.isDone()) {
-                order.done.completeExceptionally(
-                    Refusals.unlessCutOff(
-                        context, Reason.UNAVAILABLE, "no replica of some tile answered in time"));
-              }
-            });
+    orders.add(order);
+    sweeper.later();
     begin(order);
+  }
+
+  private void sweep() {
+    for (Order order : List.copyOf(orders)) {
+      if (!order.done.isDone() && context.nowNanos() - order.askedAtNanos >= Tuning.REQUEST_NANOS) {
+        order.done.completeExceptionally(
+            Refusals.unlessCutOff(
+                context, Reason.UNAVAILABLE, "no replica of some tile answered in time"));
+      }
+    }
+    orders.removeIf(order -> order.done.isDone());
+    if (!orders.isEmpty()) {
+      sweeper.later();
+    }
   }
 
   private void begin(Order order) {
@@ -130,7 +140,8 @@ public final class ExportGateway {
       beginAgain(order);
       return;
     }
-    List<Dataset> datasets = order.datasets.apply(map);
+    Listing listing = order.listing.apply(map);
+    List<Dataset> datasets = listing.datasets();
     var shares = new ArrayList<Share>();
     for (int part = 0; part < datasets.size(); part++) {
       for (Box box : order.boxes) {
@@ -140,7 +151,7 @@ public final class ExportGateway {
     if (queries.whyLost(shares) instanceof Refusal refusal) {
       throw refusal;
     }
-    var opening = new Opening(order, datasets, new ScanHolders(context, cut, shares));
+    var opening = new Opening(order, listing, new ScanHolders(context, cut, shares));
     openIfHeld(opening);
     openings.put(opening.holders.read, opening);
     ask(opening);
@@ -187,15 +198,12 @@ public final class ExportGateway {
     if (order.done.isDone() || !opening.holders.holdAll()) {
       return;
     }
-    List<Dataset> datasets = opening.datasets;
+
     var catalog =
         new Service.Catalog(
             opening.holders.cut,
-            datasets.stream()
-                .sorted(Comparator.comparing(Dataset::name))
-                .map(Dataset::info)
-                .toList(),
-            datasets.stream().collect(Collectors.toUnmodifiableMap(Dataset::name, Dataset::id)),
+            opening.listing.byName(),
+            opening.listing.ids(),
             context.view().chain().reigns().stream()
                 .collect(Collectors.toMap(Chain.Reign::firstCut, Chain.Reign::writer)));
     var export =
@@ -204,7 +212,7 @@ public final class ExportGateway {
             opening.holders,
             order.scan,
             catalog,
-            datasets,
+            opening.listing.datasets(),
             context.nowNanos() - order.askedAtNanos);
     export.keepOpen();
     order.done.complete(export);

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What planning a read needs of the cluster's map. Immutable, so any thread may use it. */
 final class TileMap {
@@ -32,6 +33,8 @@ final class TileMap {
 
   /** The same without each tile's third, which is the first to give up its memory. */
   private final Map<String, List<Service.Home>> warmHomes = new HashMap<>();
+
+  private volatile @Nullable Listing listing;
 
   TileMap(ClusterMap map) {
     changedAt = map.changedAt();
@@ -71,8 +74,14 @@ final class TileMap {
     return changedAt == map.changedAt();
   }
 
-  List<Dataset> datasets() {
-    return datasets;
+  /** The datasets as a catalog lists them. All who ask of this map share it. */
+  Listing listing() {
+    Listing known = listing;
+    if (known == null) {
+      known = Listing.of(datasets);
+      listing = known;
+    }
+    return known;
   }
 
   /** Throws a refusal if there is none. */

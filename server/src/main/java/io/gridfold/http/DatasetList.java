@@ -1,0 +1,57 @@
+package io.gridfold.http;
+
+import io.gridfold.api.Service;
+import io.gridfold.input.TagsJson;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+
+/** Prints the list of datasets, which their tags can make megabytes long. */
+final class DatasetList {
+  /** A dataset's name and numbers. */
+  private static final int BYTES_EACH = 192;
+
+  /** The text is in pieces, then whole, and for a backup also in a frame. */
+  private static final int COPIES = 3;
+
+  private DatasetList() {}
+
+  /** The heap that printing them takes. */
+  static long printingBytes(List<Service.DatasetInfo> datasets) {
+    return COPIES
+        * datasets.stream().mapToLong(one -> BYTES_EACH + one.tags().text().length()).sum();
+  }
+
+  /** Replies with those that the request's token may use. */
+  static void send(Exchange exchange, Service.Catalog catalog) {
+    Grant grant = exchange.permit.account().grant();
+    var shown = catalog.datasets().stream().filter(one -> grant.covers(one.name())).toList();
+    long bytes = printingBytes(shown);
+    exchange.reserve(
+        exchange.lease.bytes() + bytes,
+        () ->
+            exchange.compute(
+                bytes / COPIES,
+                () -> Json.object(out -> write(catalog, shown, out)),
+                exchange::replyJson));
+  }
+
+  private static void write(
+      Service.Catalog catalog, List<Service.DatasetInfo> shown, JsonGenerator out) {
+    out.writeNumberProperty("cut", catalog.cut());
+    out.writeArrayPropertyStart("datasets");
+    for (Service.DatasetInfo dataset : shown) {
+      out.writeStartObject();
+      out.writeStringProperty("name", dataset.name());
+      out.writeNumberProperty("retention_ms", dataset.retentionMillis());
+      out.writeNumberProperty("horizon_ms", dataset.horizonMillis());
+      if (!dataset.tags().isEmpty()) {
+        out.writePOJOProperty("tags", TagsJson.write(dataset.tags()));
+      }
+      if (catalog.ids().get(dataset.name()) instanceof Integer id) {
+        out.writeNumberProperty("id", id);
+      }
+      out.writeEndObject();
+    }
+    out.writeEndArray();
+  }
+}

@@ -1,0 +1,20 @@
+package io.gridfold.query;
+
+import io.gridfold.api.Service;
+import io.gridfold.ledger.Dataset;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Some datasets, with the parts of their {@link Service.Catalog} that are the same at every cut.
+ */
+record Listing(List<Dataset> datasets, List<Service.DatasetInfo> byName, Map<String, Integer> ids) {
+  static Listing of(List<Dataset> datasets) {
+    return new Listing(
+        datasets,
+        datasets.stream().sorted(Comparator.comparing(Dataset::name)).map(Dataset::info).toList(),
+        datasets.stream().collect(Collectors.toUnmodifiableMap(Dataset::name, Dataset::id)));
+  }
+}
