@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.ledger.Dataset;
 import io.gridfold.region.Extent;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,7 +53,7 @@ record Grant(@Nullable String name, @Nullable Set<String> datasets, @Nullable Ar
     }
     var names = new TreeSet<>(List.of(list.split(",", -1)));
     require(
-        names.stream().allMatch(Parameters.DATASET.asMatchPredicate()),
+        names.stream().allMatch(Dataset.NAME.asMatchPredicate()),
         "datasets= takes the names of datasets, with commas between them");
     return Collections.unmodifiableSet(names);
   }

@@ -6,12 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridfold.api.Service;
 import io.gridfold.input.InputOptions;
+import io.gridfold.ledger.Dataset;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param name the dataset, node or file in the path, or empty
  */
 record Parameters(String name, Map<String, String> values) {
-  static final Pattern DATASET = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,63}");
 
   /** Reads a request's target as Netty gives it, each byte as a character. */
   static QueryStringDecoder decoder(String rawTarget) {
@@ -57,9 +56,9 @@ record Parameters(String name, Map<String, String> values) {
   }
 
   String dataset() {
-    if (!DATASET.matcher(name).matches()) {
+    if (!Dataset.NAME.matcher(name).matches()) {
       throw HttpError.badRequest(
-          "a dataset's name must match " + DATASET + ", but got " + quote(name));
+          "a dataset's name must match " + Dataset.NAME + ", but got " + quote(name));
     }
     return name;
   }

@@ -18,7 +18,8 @@ public final class Backup {
 
   /**
    * The cut, the number of datasets, and each one's name, retention and horizon. From version 2 on,
-   * a 16-bit length and the text of its tags follow.
+   * a 16-bit length and the text of its tags follow. In a whole backup from a node of 0.5.1 or
+   * later, it ends with the body of a {@link #PART}, which earlier releases pass over.
    */
   static final byte CATALOG = 'C';
 

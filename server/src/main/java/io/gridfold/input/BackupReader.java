@@ -65,8 +65,10 @@ public final class BackupReader {
       throw damaged("it does not start with a catalog");
     }
     try {
-      var read = readCatalog(ByteBuffer.wrap(first.body()), version == Backup.TAGGED_VERSION);
-      catalog = part ? withIds(read, ByteBuffer.wrap(ids.body())) : read;
+      var body = ByteBuffer.wrap(first.body());
+      var read = readCatalog(body, version == Backup.TAGGED_VERSION);
+      var origin = part ? ByteBuffer.wrap(ids.body()) : body;
+      catalog = part || origin.hasRemaining() ? withIds(read, origin) : read;
     } catch (BufferUnderflowException e) {
       throw damaged("its catalog ends early");
     }

@@ -46,20 +46,27 @@ public final class BackupWriter {
     var out = new ByteArrayOutputStream();
     out.writeBytes(Backup.MAGIC.getBytes(StandardCharsets.UTF_8));
     out.write(tagBytes > 0 ? Backup.TAGGED_VERSION : Backup.PLAIN_VERSION);
+    ByteBuffer origin = origin();
     if (part) {
-      int falls = catalog.datasets().stream().mapToInt(one -> one.fallenHorizons().size()).sum();
-      ByteBuffer ids =
-          frame(Backup.PART, 8 * names.size() + 12 * falls + 16 * catalog.writers().size());
-      for (Service.DatasetInfo dataset : catalog.datasets()) {
-        ids.putInt(catalog.ids().getOrDefault(dataset.name(), 0))
-            .putInt(dataset.fallenHorizons().size());
-        dataset.fallenHorizons().forEach((number, millis) -> ids.putInt(number).putLong(millis));
-      }
-      catalog.writers().forEach((cut, writer) -> ids.putLong(cut).putLong(writer));
-      out.writeBytes(seal(ids));
+      out.writeBytes(seal(frame(Backup.PART, origin.remaining()).put(origin)));
     }
-    out.writeBytes(seal(frame(Backup.CATALOG, body.position()).put(body.flip())));
+    ByteBuffer tail = part || catalog.writers().isEmpty() ? ByteBuffer.allocate(0) : origin;
+    out.writeBytes(
+        seal(frame(Backup.CATALOG, body.position() + tail.remaining()).put(body.flip()).put(tail)));
     return out.toByteArray();
+  }
+
+  /** What tells these datasets from others of their names. */
+  private ByteBuffer origin() {
+    int falls = catalog.datasets().stream().mapToInt(one -> one.fallenHorizons().size()).sum();
+    var ids = ByteBuffer.allocate(8 * names.size() + 12 * falls + 16 * catalog.writers().size());
+    for (Service.DatasetInfo dataset : catalog.datasets()) {
+      ids.putInt(catalog.ids().getOrDefault(dataset.name(), 0))
+          .putInt(dataset.fallenHorizons().size());
+      dataset.fallenHorizons().forEach((number, millis) -> ids.putInt(number).putLong(millis));
+    }
+    catalog.writers().forEach((cut, writer) -> ids.putLong(cut).putLong(writer));
+    return ids.flip();
   }
 
   /** Takes any number of rows of a dataset in the catalog. */

@@ -1,6 +1,7 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
+import io.gridfold.cli.repository.Moment;
 import io.gridfold.client.Download;
 import io.gridfold.client.Gridfold;
 import io.gridfold.input.BackupReader;
@@ -55,6 +56,9 @@ public final class BackupCommand implements Callable<Integer> {
 
   private String summary = "";
 
+  /** Whether only one of the old file and the new has its datasets' ids, so that the old stays. */
+  private boolean isInDoubt;
+
   @Override
   public Integer call() throws IOException {
     if ((file == null) != repository.isAsked()) {
@@ -81,7 +85,10 @@ public final class BackupCommand implements Callable<Integer> {
     Service.Catalog held = !overwrite && Saver.wouldReplace(file) ? catalogInFile() : NOTHING;
     Gridfold client = cluster.connect();
     Saver.save(
-        () -> client.download("/v1/backup"), file, (in, out) -> copy(in, out, held), () -> false);
+        () -> client.download("/v1/backup"),
+        file,
+        (in, out) -> copy(in, out, held),
+        () -> isInDoubt);
     Progress.say("Backed up " + summary + ".");
     return 0;
   }
@@ -109,6 +116,22 @@ public final class BackupCommand implements Callable<Integer> {
       throw new IOException(
           "%s is another cluster's: it holds cut %d, and this one is at %d. Give another name, or --overwrite"
               .formatted(file, held.cut(), catalog.cut()));
+    }
+    if (held.ids().isEmpty() || catalog.ids().isEmpty()) {
+      isInDoubt = !held.datasets().isEmpty() && held.ids().isEmpty() != catalog.ids().isEmpty();
+      return;
+    }
+    if (!Moment.of(held).leadsTo(catalog)) {
+      throw new IOException(
+          "%s is another cluster's, or holds writes that this one has lost. Give another name, or --overwrite"
+              .formatted(file));
+    }
+    var remade = new TreeSet<>(names(held));
+    remade.removeIf(name -> Objects.equals(held.ids().get(name), catalog.ids().get(name)));
+    if (!remade.isEmpty()) {
+      throw new IOException(
+          "%s holds %s, which has since been deleted and made again. Give another name, or --overwrite"
+              .formatted(file, String.join(", ", remade)));
     }
   }
 

@@ -93,7 +93,9 @@ final class Saver {
       Files.delete(old);
       Progress.say("This replaces %s, which had the same content.".formatted(file));
     } else {
-      Progress.say("%s may have been edited, so it is kept as %s.".formatted(file, old));
+      Progress.say(
+          "%s may have been edited, or hold what the new file lacks, so it is kept as %s."
+              .formatted(file, old));
     }
   }
 

@@ -13,11 +13,11 @@ public record Moment(long cut, long writer) {
   /** Before the first cut of any cluster. */
   static final Moment EVER = new Moment(Cuts.EVER, 0);
 
-  static Moment of(Service.Catalog catalog) {
+  public static Moment of(Service.Catalog catalog) {
     return new Moment(catalog.cut(), catalog.writerOf(catalog.cut()));
   }
 
-  boolean leadsTo(Service.Catalog catalog) {
+  public boolean leadsTo(Service.Catalog catalog) {
     return cut <= catalog.cut() && catalog.writerOf(cut) == writer;
   }
 }
