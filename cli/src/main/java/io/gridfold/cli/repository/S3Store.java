@@ -1,6 +1,7 @@
 package io.gridfold.cli.repository;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -36,6 +38,7 @@ import software.amazon.awssdk.utils.Md5Utils;
  */
 public final class S3Store implements ObjectStore {
   public static final String SCHEME = "s3://";
+  private static final int MOST_ATTEMPTS = 8;
 
   private final S3Client s3;
   private final String bucket;
@@ -56,7 +59,8 @@ public final class S3Store implements ObjectStore {
             .defaultsMode(DefaultsMode.STANDARD)
             .overrideConfiguration(all ->
                 all.defaultProfileFile(ProfileFile.aggregator().build())
-                    .retryStrategy(retries -> retries.maxAttempts(8)))
+                    .retryStrategy(retries ->
+                        retries.maxAttempts(MOST_ATTEMPTS).retryOnException(S3Store::mayPass)))
             .region(Region.of(region))
             .credentialsProvider(StaticCredentialsProvider.create(credentials))
             // Not every server knows the newer checksums, and all know MD5.
@@ -89,7 +93,7 @@ public final class S3Store implements ObjectStore {
           .asByteArrayUnsafe();
     } catch (NoSuchKeyException _) {
       throw new NoSuchFileException(this + "/" + key);
-    } catch (SdkException e) {
+    } catch (SdkException | UncheckedIOException e) {
       if (statusOf(e) == 416) {
         return new byte[0];
       }
@@ -173,7 +177,7 @@ public final class S3Store implements ObjectStore {
     try {
       put(key, bytes, "*");
       return true;
-    } catch (SdkException e) {
+    } catch (SdkException | UncheckedIOException e) {
       if (statusOf(e) == 412) {
         // An earlier try of this very request may have got through.
         return Arrays.equals(bytes, read(key, 0, bytes.length + 1));
@@ -226,14 +230,19 @@ public final class S3Store implements ObjectStore {
   }
 
   private <T> T call(String verb, String key, Supplier<T> request) throws IOException {
-    try {
-      return request.get();
-    } catch (SdkException e) {
-      throw failure(verb, key, e);
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return request.get();
+      } catch (SdkException | UncheckedIOException e) {
+        // A reply that breaks off before its first byte passes the SDK's own retries by.
+        if (e instanceof SdkException || attempt == MOST_ATTEMPTS) {
+          throw failure(verb, key, e);
+        }
+      }
     }
   }
 
-  private IOException failure(String verb, String key, SdkException e) {
+  private IOException failure(String verb, String key, RuntimeException e) {
     String cause =
         e instanceof S3Exception refusal && refusal.awsErrorDetails().errorMessage() != null
             ? refusal.awsErrorDetails().errorMessage()
@@ -252,7 +261,14 @@ public final class S3Store implements ObjectStore {
         e);
   }
 
-  private static int statusOf(SdkException e) {
+  /**
+   * Beyond what the SDK tries again: a reply that broke off, and a conditional write's conflict.
+   */
+  private static boolean mayPass(Throwable failure) {
+    return failure instanceof SdkClientException || statusOf(failure) == 409;
+  }
+
+  private static int statusOf(Throwable e) {
     return e instanceof S3Exception refusal ? refusal.statusCode() : 0;
   }
 
