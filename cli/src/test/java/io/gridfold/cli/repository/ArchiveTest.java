@@ -32,6 +32,7 @@ class ArchiveTest extends BackupRig {
     archive();
     cluster = new MadeUpCluster();
     cluster.write("speed", 1);
+    cluster.retain("speed", 30);
     backUp(400);
     cluster.delete("speed");
     if (backupBetween) {

@@ -236,6 +236,22 @@ class RepositoryIT {
   }
 
   @Test
+  void theNewestClustersTagsWin() throws Exception {
+    String folder = dir.resolve("corrected").toString();
+    for (TestCluster cluster : List.of(three, one)) {
+      change(cluster, "PUT", "/v1/datasets/speed/tags", "{\"class\": [\"car\", \"truck\"]}");
+      cluster.write(
+          0,
+          "speed",
+          "sensor,time,lat,lon,value,class\na,2016-05-30T03:00:00Z,1,2,3,"
+              + (cluster.equals(one) ? "truck\n" : "car\n"));
+      ok(backup(cluster, folder));
+    }
+    ok(restore(folder, "--as=back"));
+    assertEquals(export(one, "speed"), export(one, "back"));
+  }
+
+  @Test
   void theNewestClustersTagsWinAndOlderOnesThatDoNotFitCanBeHad() throws Exception {
     String folder = dir.resolve("retagged").toString();
     String header = "sensor,time,lat,lon,value,class,heading,bearing\n";
@@ -287,6 +303,18 @@ class RepositoryIT {
     for (String prefix : List.of("/fleet", "nightly//fleet", "nightly/../fleet")) {
       assertFails("which some servers change", backup(one, "s3://backups/" + prefix));
     }
+  }
+
+  @Test
+  void aNewFoldersOwnNameIsSynced() throws Exception {
+    Path parent = Files.createDirectory(dir.resolve("parent")).toRealPath();
+    Path calls = dir.resolve("calls");
+    ProcessBuilder traced = command("backup", one, "--to=" + parent.resolve("new"));
+    traced
+        .command()
+        .addAll(0, List.of("strace", "-fy", "--seccomp-bpf", "-etrace=fsync", "-o" + calls));
+    ok(Gridfold.run(traced, ""));
+    assertHas("<" + parent + ">", Files.readString(calls));
   }
 
   @Test
