@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** One reading of an import's files, under one declaration. Each file has a thread of its own. */
@@ -59,6 +60,9 @@ final class ImportRun {
   private final AtomicLong skipped = new AtomicLong();
   private final Set<String> faultsOfFiles = new ConcurrentSkipListSet<>();
 
+  /** Spark writes empty parts, whose footers prove them whole. They are faults only if all are. */
+  private final Set<String> emptyTables = new ConcurrentSkipListSet<>();
+
   ImportRun(List<Path> files, ImportReader.Settings settings, TagCheck tags) throws IOException {
     this.files = files;
     this.settings = settings;
@@ -88,7 +92,7 @@ final class ImportRun {
           () -> {
             if (isParquet(file)) {
               try (var table = new ParquetInput(file)) {
-                tags.checkTable(table);
+                tags.checkTable(file, table, listener -> readTable(table, listener));
               }
             } else if (!Sources.isPipe(file)) {
               try (var in = new Sources(List.of(file)).open(file)) {
@@ -114,7 +118,8 @@ final class ImportRun {
   private void read(Path file, Sink sink) throws IOException {
     String name = Sources.name(file);
     var tally = new Tally(name);
-    if (isParquet(file)) {
+    boolean parquet = isParquet(file);
+    if (parquet) {
       readParquet(file, tally, sink);
     } else {
       readText(file, tally, sink);
@@ -123,7 +128,9 @@ final class ImportRun {
     if (tally.passedOver > 0) {
       Progress.say(name + ": " + ReadOptions.passedOver(tally.passedOver));
     }
-    if (tally.good == 0) {
+    if (parquet && tally.good + tally.bad == 0) {
+      emptyTables.add("there is no row in " + name);
+    } else if (tally.good == 0) {
       faultsOfFiles.add((tally.bad > 0 ? "every row is bad in " : "there is no row in ") + name);
     }
   }
@@ -164,20 +171,29 @@ final class ImportRun {
   }
 
   private void readParquet(Path file, Tally tally, Sink sink) throws IOException {
-    InputOptions options = settings.options();
     try (var table = new ParquetInput(file)) {
-      boolean stored = settings.future() || table.isExport();
       double rowBytes = (double) Files.size(file) / Math.max(1, table.rows());
-      table.read(
-          table.isExport() ? options.forStoredReadings() : options,
-          stored ? () -> StoredReadings.CLOCK_MILLIS : System::currentTimeMillis,
-          Uploader.BATCH_ROWS,
+      readTable(
+          table,
           batch -> {
             tally.add(InputFormat.PARQUET, batch);
             sources.countAsRead(Math.round(rowBytes * (batch.rows().size() + batch.rejected())));
-            sink.accept(batch.rows(), stored);
+            sink.accept(batch.rows(), isStored(table));
           });
     }
+  }
+
+  private void readTable(ParquetInput table, Consumer<Parsed> listener) throws IOException {
+    InputOptions options = settings.options();
+    table.read(
+        table.isExport() ? options.forStoredReadings() : options,
+        isStored(table) ? () -> StoredReadings.CLOCK_MILLIS : System::currentTimeMillis,
+        Uploader.BATCH_ROWS,
+        listener);
+  }
+
+  private boolean isStored(ParquetInput table) {
+    return settings.future() || table.isExport();
   }
 
   /**
@@ -185,6 +201,9 @@ final class ImportRun {
    * what a failed command left.
    */
   void requireGoodRows(long others) throws IOException {
+    if (emptyTables.size() == Set.copyOf(files).size()) {
+      faultsOfFiles.addAll(emptyTables);
+    }
     if (!faultsOfFiles.isEmpty()) {
       throw new IOException(
           String.join("; ", faultsOfFiles)

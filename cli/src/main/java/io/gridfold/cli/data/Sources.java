@@ -29,7 +29,10 @@ final class Sources {
     }
     double total = 0;
     for (Path file : files) {
-      if (!file.equals(STANDARD) && (!Files.isReadable(file) || Files.isDirectory(file))) {
+      if (!file.equals(STANDARD) && Files.isDirectory(file)) {
+        throw new IOException(file + ": not a file but a folder; name the files in it");
+      }
+      if (!file.equals(STANDARD) && !Files.isReadable(file)) {
         throw new IOException(
             file + (Files.exists(file) ? ": not a file that you may read" : ": no such file"));
       }

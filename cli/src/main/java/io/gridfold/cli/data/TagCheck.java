@@ -3,20 +3,28 @@ package io.gridfold.cli.data;
 import io.gridfold.cli.parquet.ParquetInput;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.ExportStart;
+import io.gridfold.input.InputOptions;
 import io.gridfold.input.NamedTags;
 import io.gridfold.input.Parsed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Refuses an import that would lose tags, since no later one could add them: an export with tags
- * that the dataset lacks, and input in which no reading has the key that {@code --tag} names. Files
- * are checked before anything is stored, and a pipe before any of its own rows is. Thread-safe.
+ * that the dataset lacks, a table that is partitioned by one, and input in which no reading has the
+ * key that {@code --tag} names. Files are checked before anything is stored, and a pipe before any
+ * of its own rows is. Thread-safe.
  */
 final class TagCheck {
   /** Ends the reading of a file. */
   private static final class Found extends RuntimeException {}
+
+  /** A file's rows. */
+  interface Content {
+    void read(Consumer<Parsed> listener) throws IOException;
+  }
 
   private final String dataset;
   private final ImportReader.Settings settings;
@@ -26,7 +34,7 @@ final class TagCheck {
   /**
    * Prepares for one reading of the files.
    *
-   * @param mayDrop whether an export may have tags that the options do not know
+   * @param mayDrop whether the tags of an export or of a folder may be lost
    */
   TagCheck(String dataset, ImportReader.Settings settings, boolean mayDrop) {
     this.dataset = dataset;
@@ -35,25 +43,31 @@ final class TagCheck {
     named = new NamedTags(settings.options());
   }
 
-  void checkTable(ParquetInput table) {
+  void checkTable(Path file, ParquetInput table, Content content) throws IOException {
     refuse(unread(table.exportedTags()));
+    search(file, new NamedTags(InputOptions.DEFAULTS), content);
+  }
+
+  void checkFile(Path file, ImportReader reader) throws IOException {
+    checkStart(file, reader);
+    search(file, named, listener -> reader.read(listener, _ -> {}));
   }
 
   /** Reads only as far as it must. */
-  void checkFile(Path file, ImportReader reader) throws IOException {
-    checkStart(file, reader);
-    if (named.areFound()) {
+  private void search(Path file, NamedTags keys, Content content) throws IOException {
+    var folders = new FolderTags(file, settings.options(), mayDrop);
+    if (keys.areFound() && folders.areFound()) {
       return;
     }
     try {
-      reader.read(
-          batch -> {
-            named.see(batch);
-            if (named.areFound()) {
-              throw new Found();
-            }
-          },
-          _ -> {});
+      content.read(batch -> {
+        keys.see(batch);
+        folders.see(batch.rows());
+        if (keys.areFound() && folders.areFound()) {
+          throw new Found();
+        }
+      });
+      folders.requireFound();
     } catch (Found _) {
       // The rest may lack the keys.
     }
