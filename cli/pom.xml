@@ -48,11 +48,16 @@
       <artifactId>kafka-clients</artifactId>
       <version>4.4.0</version>
     </dependency>
-    <!-- Parquet. Its codecs come with Kafka's client. -->
+    <!-- Parquet. Its other codecs come with Kafka's client. -->
     <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
       <version>1.1.0.Final</version>
+    </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <version>1.11.2</version>
     </dependency>
     <!-- Backups in S3, over the JDK's own connections. -->
     <dependency>

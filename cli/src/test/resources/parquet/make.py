@@ -46,6 +46,19 @@ for codec in ("gzip", "zstd", "lz4", "brotli"):
 pq.write_table(PLAIN, "int96.parquet", use_deprecated_int96_timestamps=True, store_schema=False)
 SOUTH = PLAIN.append_column("ns", [["S", None]]).append_column("ew", [["E", None]])
 pq.write_table(SOUTH, "south.parquet", store_schema=False)
+for name, kind in (("unmarked", pa.binary()), ("fixed", pa.binary(2))):
+    letters = [pa.array([letter.ljust(2 if name == "fixed" else 1, b"\0"), None], kind) for letter in (b"S", b"E")]
+    table = PLAIN.append_column("ns", letters[0]).append_column("ew", letters[1])
+    pq.write_table(table, f"south-{name}.parquet", store_schema=False)
+pq.write_table(SOUTH.rename_columns([*PLAIN.column_names, "", ""]), "south-unnamed.parquet", store_schema=False)
+ODD = PLAIN
+for name, cells in (("", ["first", "second"]), ("note", ["a", "b"]), ("note", ["c", None]), ("a.b", ["c", "d"]),
+                    ("a", [{"b": "c"}, None]), ("shape", [b"\xff", b"\xfe" * 100]), ("ignition", [True, False]),
+                    ("padded", pa.array([b"ab\0\0", b"abcd"], pa.binary(4)))):
+    ODD = ODD.append_column(name, [cells])
+pq.write_table(ODD, "odd.parquet", store_schema=False)
+pq.write_table(PLAIN.append_column("wind", [["W", "W"]]).append_column("rain", [["N", "Y"]]), "wind.parquet", store_schema=False)
+pq.write_table(PLAIN.slice(0, 0), "empty.parquet", store_schema=False)
 duckdb.sql("copy (select * replace (value::decimal(9, 3) as value) from PLAIN) to 'duckdb.parquet'")
 duckdb.sql("pragma add_parquet_key('key', '0123456789012345'); set force_mbedtls_unsafe = 'true'")
 duckdb.sql("copy PLAIN to 'encrypted.parquet' (encryption_config {footer_key: 'key'})")

@@ -132,10 +132,13 @@ final class ColumnNames {
     return fields;
   }
 
+  /** What a message calls a field. */
+  String title(Field field) {
+    return field.tag() < 0 ? field.key : tags.list().get(field.tag()).key();
+  }
+
   private String parameter(Field field) {
-    return field.tag() < 0
-        ? field.key
-        : InputOptions.TAG_PREFIX + tags.list().get(field.tag()).key();
+    return (field.tag() < 0 ? "" : InputOptions.TAG_PREFIX) + title(field);
   }
 
   /** The given names that may be paths. */
@@ -190,7 +193,7 @@ final class ColumnNames {
     return "two "
         + noun
         + "s could hold the "
-        + field.key
+        + title(field)
         + "; rename one, or choose with "
         + parameter(field)
         + "=NAME";

@@ -1,6 +1,7 @@
 package io.gridfold.input;
 
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Finds the letters that a GPS receiver writes beside a position with no signs. A set of them is a
@@ -21,7 +22,21 @@ final class Hemispheres {
 
   private static final List<String> WORDS = List.of("north", "south", "east", "west");
 
+  /** Other things that are spelt with these letters, at the start of a word of a name. */
+  private static final Pattern OTHER_MEANING =
+      Pattern.compile("(?:(?<![A-Za-z])|(?<=[a-z])(?=[A-Z]))(?i:wind|heading|course|bearing|unit)");
+
+  private static final Pattern OF_POSITION = Pattern.compile("(?i)lat|lon|lng|hemi");
+
   private Hemispheres() {}
+
+  /**
+   * Whether a column or key of this name may hold one. Any may whose name does not say otherwise,
+   * since a refusal can be settled and a wrong position goes unnoticed.
+   */
+  static boolean mayBeUnder(String name) {
+    return !OTHER_MEANING.matcher(name).find() || OF_POSITION.matcher(name).find();
+  }
 
   static boolean mayStartWith(byte first) {
     int letter = first | ' ';

@@ -53,7 +53,7 @@ final class JsonRow {
         && parser.currentToken() == JsonToken.VALUE_STRING) {
       char[] text = parser.getStringCharacters();
       int from = parser.getStringOffset();
-      draft.passUnread(text, from, from + parser.getStringLength());
+      draft.passUnread(parser.currentName(), text, from, from + parser.getStringLength());
     }
     for (int won = fields; won != 0; won &= won - 1) {
       readField(Field.first(won), parser);
@@ -112,6 +112,9 @@ final class JsonRow {
       }
     } else if (token == JsonToken.VALUE_NULL && field.tag() >= 0) {
       draft.setNull(field);
+    } else if (token.isBoolean() && field.tag() >= 0) {
+      char[] word = parser.getString().toCharArray();
+      draft.set(field, word, 0, word.length);
     } else if (feature && (field == Field.LAT || field == Field.LON)) {
       draft.fail(field, NOT_A_POINT);
     } else if (field == Field.POSITION) {
@@ -122,7 +125,8 @@ final class JsonRow {
     } else {
       String found = token.isStructStart() ? "an object or array" : parser.getString();
       String wanted = field == Field.SENSOR ? "an integer" : "a number";
-      draft.fail(field, field.key + " must be text or " + wanted + ", not " + found);
+      draft.fail(
+          field, options.names.title(field) + " must be text or " + wanted + ", not " + found);
     }
   }
 }

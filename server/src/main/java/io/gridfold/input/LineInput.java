@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class LineInput {
   private static final Pattern WHOLE = Pattern.compile("-?\\d++i|\\d++u");
   private static final Pattern DIGITS = Pattern.compile("-?\\d++");
+  private static final Pattern BOOLEAN = Pattern.compile("[tT](rue)?|TRUE|[fF](alse)?|FALSE");
   private static final Pattern DECIMAL =
       Pattern.compile("[-+]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
 
@@ -125,7 +126,7 @@ final class LineInput {
       if (key.isEmpty() || !tokens.skip('=')) {
         return false;
       }
-      set(choice.offer(tags.inside(key)), tokens.name(true));
+      set(key, choice.offer(tags.inside(key)), tokens.name(true));
     }
     return tokens.skipSpaces();
   }
@@ -138,7 +139,7 @@ final class LineInput {
       }
       int won = choice.offer(fields.inside(key));
       if (tokens.skip('"')) {
-        set(won, tokens.string());
+        set(key, won, tokens.string());
       } else {
         setBare(won, tokens.name(true));
       }
@@ -150,23 +151,33 @@ final class LineInput {
     for (int mask = won; mask != 0; mask &= mask - 1) {
       Field field = Field.first(mask);
       if (WHOLE.matcher(bare).matches()) {
-        set(field.bit(), bare.substring(0, bare.length() - 1));
+        set(field, bare.substring(0, bare.length() - 1));
       } else if ((field == Field.SENSOR ? DIGITS : DECIMAL).matcher(bare).matches()) {
         draft.setNumber(field, bare.toCharArray(), 0, bare.length());
+      } else if (field.tag() >= 0 && BOOLEAN.matcher(bare).matches()) {
+        set(field, Boolean.toString(Character.toLowerCase(bare.charAt(0)) == 't'));
       } else {
-        String wanted = field == Field.SENSOR ? "text in quotes, or an integer" : "a number";
-        draft.fail(field, field.key + " must be " + wanted + ", not " + quote(bare));
+        String wanted =
+            field == Field.SENSOR
+                ? "text in quotes, or an integer"
+                : field.tag() >= 0 ? "text in quotes, or a number" : "a number";
+        draft.fail(
+            field, options.names.title(field) + " must be " + wanted + ", not " + quote(bare));
       }
     }
   }
 
-  private void set(int won, String value) {
+  private void set(String key, int won, String value) {
     if (won == 0) {
-      draft.passUnread(value.toCharArray(), 0, value.length());
+      draft.passUnread(key, value.toCharArray(), 0, value.length());
     }
     for (int mask = won; mask != 0; mask &= mask - 1) {
-      draft.set(Field.first(mask), value.toCharArray(), 0, value.length());
+      set(Field.first(mask), value);
     }
+  }
+
+  private void set(Field field, String value) {
+    draft.set(field, value.toCharArray(), 0, value.length());
   }
 
   /** Gives what is wrong with the line as a whole. */

@@ -3,6 +3,8 @@ package io.gridfold.input;
 import io.gridfold.reading.Tag;
 import io.gridfold.reading.Tags;
 import java.util.Arrays;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads a dataset's tags from text. Any thread may use it. */
 final class TagReader {
@@ -11,20 +13,34 @@ final class TagReader {
 
   private static final long TURN_E7 = Tag.DEGREES * 10_000_000L;
 
+  /** Taken for one mark, such a list would match nothing. And -1,0 may be one number or two. */
+  private static final Pattern OTHER_LIST = Pattern.compile("[,;]|\\d\\s++-?\\d");
+
   final Tags tags;
 
   /** For each tag, its names. */
   private final char[][][] names;
 
-  /** What {@code unknown=} gives, as text and as an angle. */
-  private final char[] unknown;
+  /** The marks that {@code unknown=} gives, as text and as angles. */
+  private final char[][] unknown;
 
-  private final long unknownE7;
+  private final long[] unknownE7;
 
-  TagReader(Tags tags, String unknown) {
+  TagReader(Tags tags, String marks) {
+    if (OTHER_LIST.matcher(marks).find()) {
+      throw new BadInputException(
+          "unknown must have a bar between its marks, as in 360|511, and a point in a decimal, but is "
+              + BadInputException.quote(marks));
+    }
     this.tags = tags;
-    this.unknown = unknown.strip().toCharArray();
-    unknownE7 = number(this.unknown, 0, this.unknown.length, Decimals.DEGREE_SCALE);
+    unknown =
+        Stream.of(marks.split("\\|", -1))
+            .map(mark -> mark.strip().toCharArray())
+            .toArray(char[][]::new);
+    unknownE7 =
+        Stream.of(unknown)
+            .mapToLong(mark -> number(mark, 0, mark.length, Decimals.DEGREE_SCALE))
+            .toArray();
     names = new char[tags.list().size()][][];
     Arrays.setAll(
         names,
@@ -34,7 +50,7 @@ final class TagReader {
 
   /** The {@link Tag}'s choice for text that has no blanks around it, or {@link #BAD}. */
   int choice(int tag, char[] text, int from, int until) {
-    if (from == until || Arrays.equals(unknown, 0, unknown.length, text, from, until)) {
+    if (from == until) {
       return Tag.NULL;
     }
     char[][] listed = names[tag];
@@ -43,13 +59,20 @@ final class TagReader {
         return 1 + at;
       }
     }
+    for (char[] mark : unknown) {
+      if (Arrays.equals(mark, 0, mark.length, text, from, until)) {
+        return Tag.NULL;
+      }
+    }
     return listed.length == 0 ? angle(text, from, until) : BAD;
   }
 
   private int angle(char[] text, int from, int until) {
     long degreesE7 = number(text, from, until, Decimals.DEGREE_SCALE);
-    if (degreesE7 != Decimals.NOT_A_NUMBER && degreesE7 == unknownE7) {
-      return Tag.NULL;
+    for (long markE7 : unknownE7) {
+      if (degreesE7 != Decimals.NOT_A_NUMBER && degreesE7 == markE7) {
+        return Tag.NULL;
+      }
     }
     if (degreesE7 == Decimals.NOT_A_NUMBER || degreesE7 < 0 || degreesE7 > TURN_E7) {
       return BAD;

@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -14,7 +15,8 @@ public final class TypedTable {
   private final boolean joinsTime;
   private final Batches batches;
   private final Consumer<Parsed> sink;
-  private final boolean checksHemispheres;
+  private final InputOptions options;
+  private final BitSet noHemispheres;
   private final RowDraft draft;
   private char[] chars = new char[64];
   private long row;
@@ -38,7 +40,8 @@ public final class TypedTable {
       throw new BadInputException(InputOptions.CONSTANT_AND_VALUE);
     }
     this.sink = sink;
-    checksHemispheres = options.checksHemispheres;
+    this.options = options;
+    noHemispheres = layout.noHemispheres();
     fields = layout.fields();
     joinsTime = layout.column(Field.DATE) >= 0;
     batches = new Batches(InputFormat.PARQUET, options, batchRows, batchRows, sink);
@@ -47,7 +50,12 @@ public final class TypedTable {
 
   /** Whether each row needs a call of {@link #set} or {@link #fail} for this column. */
   public boolean needs(int column, boolean holdsText) {
-    return fields[column] != 0 || (holdsText && checksHemispheres);
+    return fields[column] != 0
+        || (holdsText && options.checksHemispheres && !noHemispheres.get(column));
+  }
+
+  public boolean holdsOnlyTags(int column) {
+    return (fields[column] & ~Field.TAGS) == 0;
   }
 
   public boolean holdsSensor(int column) {
@@ -78,7 +86,7 @@ public final class TypedTable {
 
   /** Takes a null, which only a tag may be. */
   public void setNull(int column) {
-    if ((fields[column] & ~Field.TAGS) != 0) {
+    if (!holdsOnlyTags(column)) {
       fail(column, "is null");
     }
   }
@@ -87,7 +95,7 @@ public final class TypedTable {
   public void fail(int column, String fault) {
     if (fields[column] != 0) {
       Field field = Field.first(fields[column]);
-      draft.fail(field, field.key + " " + fault);
+      draft.fail(field, options.names.title(field) + " " + fault);
     }
   }
 

@@ -12,6 +12,7 @@ import io.gridfold.reading.Where;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -83,6 +84,53 @@ class TagInputTest {
     String rows = HEAD + ROW + "-1.0,car\n" + ROW + "7,bus\n" + ROW + ",-1\n";
     assertEquals(
         List.of("/car", "/"), read(InputFormat.CSV, rows, "unknown", "-1", "on_error", "skip"));
+  }
+
+  @Test
+  void severalMarksMayMeanUnknownButACommaHasTwoMeanings() {
+    String rows = HEAD + ROW + "360.0,car\n" + ROW + "511,?\n" + ROW + "0,truck\n";
+    assertEquals(
+        List.of("/car", "/", "0/truck"), read(InputFormat.CSV, rows, "unknown", "360| 511|?"));
+    for (String marks : List.of("360,511", "360, 511", "-1,0", "360;511", "360 511", "NA,-1")) {
+      String message =
+          assertThrows(
+                  BadInputException.class,
+                  () -> read(InputFormat.CSV, HEAD + ROW + "360,car", "unknown", marks))
+              .getMessage();
+      assertTrue(message.contains("360|511"), message);
+    }
+    assertEquals(
+        List.of("/car"), read(InputFormat.CSV, HEAD + ROW + "no fix,car", "unknown", "no fix"));
+  }
+
+  @Test
+  void aDeclaredNameIsNeverUnknown() {
+    assertEquals(
+        List.of("/car"), read(InputFormat.CSV, HEAD + ROW + "car,car\n", "unknown", "car"));
+  }
+
+  @Test
+  void booleansLoadIntoATagThatListsThem() {
+    Tags tags = Tags.parse("on:true,on:false");
+    InputOptions options = InputOptions.of(Map.of(), tags);
+    String object = "{\"lat\":1,\"lon\":2," + OBJECT + ",\"on\":%s}\n";
+    String line = "cars,sensor=a lat=1,lon=2,value=3,on=%s 1799136000250000000\n";
+    Map.of(
+            object.repeat(2).formatted(true, false), InputFormat.NDJSON,
+            line.repeat(2).formatted(true, false), InputFormat.LINE,
+            line.repeat(2).formatted("t", "FALSE"), InputFormat.LINE,
+            line.repeat(2).formatted("True", "F"), InputFormat.LINE)
+        .forEach((text, format) -> {
+          Rows rows = Input.parse(format, options, text.getBytes(UTF_8), Inputs.NOW).rows();
+          assertEquals(
+              "true false", tags.textOf(rows.tag(0), 0) + " " + tags.textOf(rows.tag(1), 0));
+        });
+    String message =
+        assertThrows(
+                BadInputException.class,
+                () -> read(InputFormat.NDJSON, options, object.formatted("[]")))
+            .getMessage();
+    assertTrue(message.contains(": on must be"), message);
   }
 
   @Test

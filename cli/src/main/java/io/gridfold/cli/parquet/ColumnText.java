@@ -29,6 +29,9 @@ record ColumnText(boolean isNumber, Function<ColumnReader, Cells> ofBatch) {
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
   private static final long DAY_MILLIS = 86_400_000;
 
+  /** Far more than the name of a hemisphere takes. */
+  private static final int SHORT_BYTES = 32;
+
   /** One batch of a column. */
   interface Cells {
     /** Only for a cell that is not null. */
@@ -41,6 +44,41 @@ record ColumnText(boolean isNumber, Function<ColumnReader, Cells> ofBatch) {
 
   private interface WholeSpelling {
     void append(long cell, StringBuilder out);
+  }
+
+  /** Some writers do not mark their text as such. */
+  static boolean isText(ColumnSchema column) {
+    return switch (column.logicalType()) {
+      case null ->
+          column.type() == PhysicalType.BYTE_ARRAY
+              || column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY;
+      case LogicalType.StringType _, LogicalType.EnumType _ -> true;
+      default -> false;
+    };
+  }
+
+  /** For text that is only searched for hemispheres, and may as well be a shape or a picture. */
+  static ColumnText ofUnread(ColumnSchema column) {
+    return binary(
+        false,
+        (cell, out) -> {
+          if (unpadded(column, cell).remaining() <= SHORT_BYTES) {
+            out.append(UTF_8.decode(cell));
+          }
+        });
+  }
+
+  /** As {@link #of}, but a tag may list {@code true} and {@code false}. */
+  static ColumnText ofTag(ColumnSchema column) {
+    if (column.type() != PhysicalType.BOOLEAN) {
+      return of(column);
+    }
+    return new ColumnText(
+        false,
+        batch -> {
+          boolean[] cells = batch.getBooleans();
+          return (row, out) -> out.append(cells[row]);
+        });
   }
 
   /** Throws {@link BadInputException} for a type that no field of a reading can have. */
@@ -116,10 +154,20 @@ record ColumnText(boolean isNumber, Function<ColumnReader, Cells> ofBatch) {
               });
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
         CharsetDecoder strict = UTF_8.newDecoder();
-        yield binary(false, (cell, out) -> out.append(strict.decode(cell)));
+        yield binary(false, (cell, out) -> out.append(strict.decode(unpadded(column, cell))));
       }
       case BOOLEAN -> throw unreadable(column, column.type());
     };
+  }
+
+  /** Takes off the NULs that fill text up to a fixed length. */
+  private static ByteBuffer unpadded(ColumnSchema column, ByteBuffer cell) {
+    while (column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY
+        && cell.hasRemaining()
+        && cell.get(cell.limit() - 1) == 0) {
+      cell.limit(cell.limit() - 1);
+    }
+    return cell;
   }
 
   /**

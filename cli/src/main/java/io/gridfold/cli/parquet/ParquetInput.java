@@ -2,18 +2,15 @@ package io.gridfold.cli.parquet;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
-import dev.hardwood.Validity;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.FileMetaData;
-import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.ParquetReadException;
-import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.InputOptions;
@@ -21,19 +18,16 @@ import io.gridfold.input.Parsed;
 import io.gridfold.input.TypedTable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/**
- * An open Parquet file, whose other numbers, lists and binary columns are not read. One thread uses
- * it.
- */
+/** An open Parquet file, whose other numbers and lists are not read. One thread uses it. */
 public final class ParquetInput implements AutoCloseable {
   private static final Pattern START = Pattern.compile("(?s)PAR[1E].*[\\p{Cntrl}&&\\S]");
 
@@ -43,16 +37,24 @@ public final class ParquetInput implements AutoCloseable {
     }
   }
 
-  private record Batch(Column column, Validity validity, ColumnText.Cells cells) {}
-
+  private final HardwoodContext context = HardwoodContext.create();
   private final ParquetFileReader file;
 
   /** Reads the footer, and so fails for a file that is cut short or encrypted. */
   public ParquetInput(Path path) throws IOException {
     try {
-      file = ParquetFileReader.open(InputFile.of(path));
+      file = ParquetFileReader.open(InputFile.of(path), context);
     } catch (ParquetReadException | UnsupportedOperationException e) {
+      context.close();
       throw unreadable(e);
+    } catch (IOException e) {
+      context.close();
+      throw e;
+    }
+    if (file.getFileMetaData().rowGroups().stream()
+        .flatMap(group -> group.columns().stream())
+        .anyMatch(chunk -> chunk.metaData().codec() == CompressionCodec.LZ4)) {
+      HadoopLz4.useIn(context);
     }
   }
 
@@ -73,7 +75,7 @@ public final class ParquetInput implements AutoCloseable {
   }
 
   public long rows() {
-    return file.getFileMetaData().numRows();
+    return file.getFileMetaData().rowGroups().stream().mapToLong(RowGroup::numRows).sum();
   }
 
   /** A tool that rewrites an export may keep its cut, but names itself as the writer. */
@@ -106,24 +108,38 @@ public final class ParquetInput implements AutoCloseable {
     var table = new TypedTable(names, options, clockMillis, batchRows, sink);
     List<Column> needed =
         IntStream.range(0, all.size())
-            .filter(
-                at -> table.needs(at, all.get(at).logicalType() instanceof LogicalType.StringType))
-            .mapToObj(at -> new Column(at, all.get(at), ColumnText.of(all.get(at))))
+            .filter(at -> table.needs(at, ColumnText.isText(all.get(at))))
+            .mapToObj(at -> new Column(at, all.get(at), spelling(table, at, all.get(at))))
             .toList();
     needed.forEach(this::requireKnownCodec);
     needed.stream()
         .filter(one -> table.holdsSensor(one.number))
         .forEach(ParquetInput::requireExact);
-    var projection =
-        ColumnProjection.columns(needed.stream().map(Column::name).toArray(String[]::new));
-    try (ColumnReaders readers = file.buildColumnReaders(projection).batchSize(batchRows).build()) {
-      while (readers.nextBatch()) {
-        copy(readers, needed, table);
+    try {
+      // A name may be empty or repeated, so each is asked for by its place. The file closes them.
+      var cursors = new ArrayList<ColumnCursor>();
+      for (Column column : needed) {
+        ColumnReader reader =
+            file.buildColumnReader(column.schema.columnIndex()).batchSize(batchRows).build();
+        cursors.add(new ColumnCursor(column.number, reader, column.text));
+      }
+      for (long left = rows(); left > 0; left--) {
+        for (ColumnCursor cursor : cursors) {
+          cursor.copyNext(table);
+        }
+        table.endRow();
       }
     } catch (ParquetReadException | UnsupportedOperationException e) {
       throw unreadable(e);
     }
     table.end();
+  }
+
+  private static ColumnText spelling(TypedTable table, int number, ColumnSchema column) {
+    if (!table.needs(number, false)) {
+      return ColumnText.ofUnread(column);
+    }
+    return table.holdsOnlyTags(number) ? ColumnText.ofTag(column) : ColumnText.of(column);
   }
 
   /** Floats round long ids into one, and spell the sensor 17 as 17.0. */
@@ -148,35 +164,6 @@ public final class ParquetInput implements AutoCloseable {
     }
   }
 
-  private static void copy(ColumnReaders readers, List<Column> columns, TypedTable table) {
-    Batch[] batches =
-        columns.stream()
-            .map(column -> {
-              ColumnReader reader = readers.getColumnReader(column.name());
-              return new Batch(
-                  column, reader.getLeafValidity(), column.text.ofBatch().apply(reader));
-            })
-            .toArray(Batch[]::new);
-    var text = new StringBuilder();
-    for (int row = 0, rows = readers.getRecordCount(); row < rows; row++) {
-      for (Batch batch : batches) {
-        int number = batch.column.number;
-        if (batch.validity.isNull(row)) {
-          table.setNull(number);
-          continue;
-        }
-        try {
-          text.setLength(0);
-          batch.cells.append(row, text);
-          table.set(number, text, batch.column.text.isNumber());
-        } catch (CharacterCodingException _) {
-          table.fail(number, "is not UTF-8");
-        }
-      }
-      table.endRow();
-    }
-  }
-
   private static IOException unreadable(RuntimeException cause) {
     return new IOException(
         "this Parquet file is cut short, damaged or encrypted: " + cause.getMessage(), cause);
@@ -184,6 +171,8 @@ public final class ParquetInput implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    file.close();
+    try (context) {
+      file.close();
+    }
   }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The files come from pyarrow and DuckDB, through the script beside them. */
+/** The files come from pyarrow, DuckDB and Spark, through the scripts beside them. */
 class ParquetTest {
   private static final String FIRST = " 1709625600250 525200066 134000000 1234000";
   private static final String SECOND = " 1709625700000 -1 -1800000000 -47000000";
@@ -46,6 +47,8 @@ class ParquetTest {
           gzip   | ''
           zstd   | ''
           lz4    | ''
+          odd    | ''
+          wind   | ''
           int96  | tz=UTC
           types  | tz=Asia/Tokyo
           types  | decimal=comma
@@ -92,6 +95,9 @@ class ParquetTest {
           types  | constant=1      | leave constant= out
           types  | skip=1          | does not apply
           south  | ''              | hemisphere
+          south-unmarked | ''      | hemisphere
+          south-fixed    | ''      | hemisphere
+          south-unnamed  | ''      | hemisphere
           brotli | ''              | compressed with BROTLI
           """)
   void aDoubtfulTableIsRefusedWithItsCause(String file, String options, String cause) {
@@ -99,6 +105,39 @@ class ParquetTest {
         assertThrows(BadInputException.class, () -> read(sample(file), options)).getMessage();
     assertTrue(message.contains(cause), message);
     assertEquals(List.of(), readings);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"spark-equal-lengths, 100, 1", "spark-large-page, 10000, 14"})
+  void sparksLz4GivesTheNumbersThatItHolds(String file, int rows, int repeats) throws IOException {
+    read(sample(file), "");
+    assertEquals(rows, readings.size());
+    for (int row = 0; row < rows; row++) {
+      assertEquals(
+          "car-".repeat(repeats)
+              + (row % 5000)
+              + " 1709625600250 525000000 134000000 "
+              + (row % 2 == 0 ? 47_500_000 : 12_300_000),
+          readings.get(row));
+    }
+  }
+
+  @Test
+  void textOfAFixedLengthLosesItsPadding() throws IOException {
+    read(sample("odd"), "sensor=padded hemispheres=none");
+    assertEquals(List.of("ab" + FIRST, "abcd" + SECOND), readings);
+  }
+
+  @Test
+  void booleansLoadIntoATag() throws IOException {
+    Tags tags = Tags.parse("ignition:false,ignition:true");
+    var batches = new ArrayList<Parsed>();
+    try (var table = new ParquetInput(sample("odd"))) {
+      table.read(
+          InputOptions.of(Map.of(), tags), () -> StoredReadings.CLOCK_MILLIS, 10, batches::add);
+    }
+    Rows rows = batches.getFirst().rows();
+    assertEquals("true false", tags.textOf(rows.tag(0), 0) + " " + tags.textOf(rows.tag(1), 0));
   }
 
   @Test
