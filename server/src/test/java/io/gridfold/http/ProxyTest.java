@@ -96,6 +96,16 @@ class ProxyTest {
   }
 
   @Test
+  void theExampleNeverPassesAPartOfAnExportOnAsWholeInHttp10() throws Exception {
+    startProxy(true);
+    node.write(ROW).ok();
+    node.service.exportRepeats = 5000;
+    node.service.failingPage = 4000;
+    assertNotEquals(0, curl(SPEED + "/readings", "--http1.0", "-o", "part").start().waitFor());
+    assertTrue(Programs.output(curl(SPEED + "/aggregate", "--http1.0")).contains("4.25"));
+  }
+
+  @Test
   void soItDoesWithTheDefaultsOverTls() throws Exception {
     startProxy(DEFAULTS.replace("http:", "https:"));
     node.write(ROW).ok();
