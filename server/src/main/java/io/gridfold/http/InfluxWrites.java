@@ -109,7 +109,7 @@ final class InfluxWrites {
     return new WriteRequest(
         dataset,
         InputFormat.LINE,
-        InputOptions.ofRequest(options, KnownTags.of(exchange, service, dataset).useFor(options))
+        InputOptions.ofRequest(options, KnownTags.of(exchange, service, dataset).use())
             .forDataset(dataset),
         InfluxWrites::reply);
   }

@@ -2,11 +2,9 @@ package io.gridfold.http;
 
 import io.gridfold.api.Service;
 import io.gridfold.input.BadInputException;
-import io.gridfold.input.InputOptions;
 import io.gridfold.input.WhereText;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Where;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -40,16 +38,6 @@ final class KnownTags {
       used = tags;
     }
     return tags;
-  }
-
-  /** A write that names no tag, to a dataset that has none, is as bad whatever is declared. */
-  Tags useFor(Map<String, String> write) {
-    for (String parameter : write.keySet()) {
-      if (parameter.startsWith(InputOptions.TAG_PREFIX)) {
-        return use();
-      }
-    }
-    return service.tags(dataset).isEmpty() ? Tags.NONE : use();
   }
 
   Where where(String text) {

@@ -19,7 +19,7 @@ record WriteRequest(String dataset, InputFormat format, InputOptions options, Re
   /** A {@code POST} to a dataset's {@code readings}. */
   static WriteRequest of(Exchange exchange, Service service, Parameters parameters) {
     String dataset = parameters.dataset();
-    Tags tags = KnownTags.of(exchange, service, dataset).useFor(parameters.values());
+    Tags tags = KnownTags.of(exchange, service, dataset).use();
     var options = InputOptions.ofRequest(parameters.values(), tags);
     InputFormat format = format(exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, ""));
     return new WriteRequest(
