@@ -350,6 +350,7 @@ final class Exchange {
       return;
     }
     if (error.code.status == 400
+        && !abandoned
         && refusalCheck != null
         && refusalCheck.get() instanceof CompletableFuture<?> check) {
       refusalCheck = null;
