@@ -11,6 +11,7 @@ public final class StoredLedger {
   private final LedgerState state;
   private boolean damaged;
   private final Group group;
+  private Chain committedChain;
   private final List<Dataset> datasetsBeforeLastEntry;
 
   /** Blocks on the disk, and does not change it. */
@@ -22,6 +23,7 @@ public final class StoredLedger {
         log.snapshot() instanceof byte[] snapshot
             ? new LedgerState(Stored.decode(snapshot, LedgerState.Image.class))
             : new LedgerState();
+    committedChain = state.chain;
     List<byte[]> commands = log.commands();
     int last = Math.max(0, commands.size() - 1);
     apply(commands.subList(0, last));
@@ -31,13 +33,23 @@ public final class StoredLedger {
 
   private void apply(List<byte[]> commands) {
     for (byte[] command : commands) {
-      damaged |= state.apply(command) == null;
+      Chain before = state.chain;
+      if (state.apply(command) == null) {
+        damaged = true;
+      } else {
+        committedChain = before;
+      }
     }
   }
 
   /** A leader proposes one entry at a time, and the last may never have been committed. */
   public List<Dataset> datasetsBeforeLastEntry() {
     return datasetsBeforeLastEntry;
+  }
+
+  /** The chain that its last entry continues, which a leader had seen committed. */
+  public Chain committedChain() {
+    return committedChain;
   }
 
   /** Whether it once went on past its cut. */

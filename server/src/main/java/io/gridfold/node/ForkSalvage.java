@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * in each. Every method blocks on the disks.
  */
 final class ForkSalvage {
-  private final Map<String, Disk> folders;
+  private final List<SalvagedFolder> folders;
   private final Map<String, NodeId> owners;
   private final Set<String> taken;
   private final Identity newest;
@@ -57,37 +57,32 @@ final class ForkSalvage {
   /** The datasets of which the newest ledger keeps less than is known to be committed. */
   private final Set<String> disputed = new TreeSet<>();
 
-  /** What each folder's ledger and identity file say. */
-  private final Map<String, List<Identity>> known = new HashMap<>();
-
   /** For each tile that has a folder, the cut of its newest checkpoint, or 0. */
   private final Map<Integer, Long> checkpoints = new HashMap<>();
 
   /** It gives a dataset whose name is lost none of those that are taken. */
-  ForkSalvage(Map<String, Disk> folders, Map<String, NodeId> owners, Set<String> taken) {
+  ForkSalvage(List<SalvagedFolder> folders, Map<String, NodeId> owners, Set<String> taken) {
     this.folders = folders;
     this.owners = owners;
     this.taken = taken;
     var ledgers = new LinkedHashMap<String, StoredLedger>();
     var filed = new ArrayList<Identity>();
     var identities = new ArrayList<Identity>();
-    for (var folder : folders.entrySet()) {
-      Disk disk = folder.getValue();
-      var stored = new StoredLedger(disk);
-      Identity inFile = Identity.read(disk);
-      ledgers.put(folder.getKey(), stored);
-      if (stored.cut() > 0 && !stored.isDamaged()) {
-        groups.put(folder.getKey(), stored.group());
+    for (SalvagedFolder folder : folders) {
+      if (folder.parts().contains(FolderPart.LEDGER)) {
+        var stored = new StoredLedger(folder.disk());
+        ledgers.put(folder.name(), stored);
+        if (stored.cut() > 0 && !stored.isDamaged()) {
+          groups.put(folder.name(), stored.group());
+        }
       }
-      List<Identity> its = Stream.of(Identity.in(stored), inFile).filter(Objects::nonNull).toList();
-      known.put(folder.getKey(), its);
-      identities.addAll(its);
-      if (inFile != null) {
+      identities.addAll(folder.identities());
+      if (folder.filed() instanceof Identity inFile) {
         filed.add(inFile);
       }
     }
     // The start that condemned a ledger had first added other entries in place of the lost ones.
-    boolean condemned = folders.values().stream().anyMatch(Inventory::isCondemned);
+    boolean condemned = folders.stream().map(SalvagedFolder::disk).anyMatch(Inventory::isCondemned);
     newest =
         (condemned && !filed.isEmpty() ? filed : identities)
             .stream()
@@ -111,13 +106,14 @@ final class ForkSalvage {
         && !isWithMajority(ledger, ledgers)) {
       ledger.datasetsBeforeLastEntry().forEach(this::keep);
     }
-    for (Disk disk : folders.values()) {
-      for (TileFolders.Found tile : TileFolders.list(disk)) {
+    for (SalvagedFolder folder : folders) {
+      for (TileFolders.Found tile : folder.tiles()) {
         include(tile.dataset());
-        checkpoints.merge(tile.tile(), new StoredTile(disk, tile.folder()).age().cut(), Math::max);
+        checkpoints.merge(
+            tile.tile(), new StoredTile(folder.disk(), tile.folder()).age().cut(), Math::max);
       }
       readBuffer(
-          disk, (_, chunk) -> chunk.parts().forEach(part -> include(part.dataset())), _ -> {});
+          folder, (_, chunk) -> chunk.parts().forEach(part -> include(part.dataset())), _ -> {});
     }
   }
 
@@ -152,15 +148,17 @@ final class ForkSalvage {
 
   /**
    * The datasets of which a folder would save more by itself, since only other folders know of
-   * their deletion or of a shorter retention.
+   * their deletion or of a shorter retention, which may have been lengthened again.
    */
-  Set<String> overruledIn(String folder) {
+  Set<String> overruledIn(SalvagedFolder folder) {
     var names = new TreeSet<String>();
-    for (Identity identity : known.getOrDefault(folder, List.of())) {
+    for (Identity identity : folder.identities()) {
       for (Dataset own : identity.datasets()) {
         if (!(datasets.get(own.id()) instanceof Dataset saved)
             || outlasts(own, saved)
-            || (own.retentionMillis() == 0 && own.horizonMillis() < saved.horizonMillis())) {
+            || (own.retentionMillis() == 0 && own.horizonMillis() < saved.horizonMillis())
+            || saved.drops().stream()
+                .anyMatch(drop -> drop.horizonMillis() > own.horizonOfTile(0))) {
           names.add(own.name());
         }
       }
@@ -197,9 +195,11 @@ final class ForkSalvage {
     var chunks = new HashSet<ChunkKey>();
     var savers = new TreeMap<Integer, Saver>();
     datasets.forEach((id, dataset) -> savers.put(id, new Saver(dataset, pages)));
-    folders.forEach((name, disk) -> {
-      Consumer<Loss> named = loss -> losses.accept(new Loss(name + "/" + loss.what(), loss.rows()));
-      for (TileFolders.Found tile : TileFolders.list(disk)) {
+    folders.forEach(folder -> {
+      Disk disk = folder.disk();
+      Consumer<Loss> named =
+          loss -> losses.accept(new Loss(folder.name() + "/" + loss.what(), loss.rows()));
+      for (TileFolders.Found tile : folder.tiles()) {
         if (savers.get(tile.dataset()) instanceof Saver saver) {
           saver.saveTile(tile.tile(), new StoredTile(disk, tile.folder()), named);
           // An unfinished copy vouches for nothing, so what it lacks is no further loss.
@@ -207,7 +207,7 @@ final class ForkSalvage {
         }
       }
       readBuffer(
-          disk,
+          folder,
           (place, chunk) -> {
             if (chunks.add(place.key())) {
               chunk.parts().stream()
@@ -271,8 +271,9 @@ final class ForkSalvage {
   }
 
   private static void readBuffer(
-      Disk disk, BiConsumer<LogFile.Place, Chunk> chunks, Consumer<Loss> losses) {
-    for (String path : LogFile.list(disk)) {
+      SalvagedFolder folder, BiConsumer<LogFile.Place, Chunk> chunks, Consumer<Loss> losses) {
+    Disk disk = folder.disk();
+    for (String path : folder.bufferFiles()) {
       LogScan scan = LogScan.of(disk, path);
       for (LogScan.Gap gap : scan.gaps()) {
         String bytes = (gap.until() - gap.from()) + " bytes from byte " + gap.from();

@@ -6,59 +6,28 @@ import io.gridfold.api.Service.DatasetInfo;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Loss;
 import io.gridfold.env.NodeId;
-import io.gridfold.intake.LogFile;
-import io.gridfold.ledger.Chain;
-import io.gridfold.ledger.StoredLedger;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
-import io.gridfold.tile.TileFolders;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Reads every sound reading that some stopped nodes' folders still hold, in tiles or in the buffer,
  * without needing the ledger and without changing them. A dataset is a set, so it does not matter
- * that most come more than once. It may include writes that were never acknowledged. Folders of
- * different forks of the ledger are read apart, and their datasets are joined by name. Every method
- * blocks on the disks.
+ * that most come more than once. It may include writes that were never acknowledged. Folders, or
+ * parts of one, of different forks of the ledger are read apart, and their datasets are joined by
+ * name. Every method blocks on the disks.
  */
 public final class Salvage {
-  /** A folder, and what its ledger and its small files say of it. */
-  private record Found(String name, Disk disk, List<Identity> identities, Chain chain) {
-    static Found read(String name, Disk disk) {
-      var ledger = new StoredLedger(disk);
-      List<Identity> identities =
-          Stream.of(Identity.in(ledger), Identity.read(disk)).filter(Objects::nonNull).toList();
-      Chain noted = new Stamps(disk).longestChain();
-      if (identities.isEmpty()
-          && noted.cut() == 0
-          && TileFolders.list(disk).isEmpty()
-          && LogFile.list(disk).isEmpty()) {
-        throw new IllegalArgumentException(name + " holds no data of a Gridfold node");
-      }
-      // Not the chain of its log, whose last entries may never have been committed.
-      return new Found(name, disk, identities, noted);
-    }
-
-    boolean partsFrom(Found other) {
-      return chain.partsFrom(other.chain)
-          || identities.stream()
-              .anyMatch(own -> other.identities.stream().anyMatch(own::contradicts));
-    }
-  }
-
   private final List<String> setAside = new ArrayList<>();
   private final List<List<String>> folderNames = new ArrayList<>();
   private final List<ForkSalvage> forks = new ArrayList<>();
@@ -70,11 +39,11 @@ public final class Salvage {
    * @param owners the node of each folder, where that is known
    */
   public Salvage(Map<String, Disk> folders, Map<String, NodeId> owners) {
-    List<Found> found =
+    List<SalvagedFolder> found =
         folders.entrySet().stream()
-            .map(each -> Found.read(each.getKey(), each.getValue()))
+            .flatMap(each -> SalvagedFolder.read(each.getKey(), each.getValue()).stream())
             .toList();
-    List<Identity> identities = found.stream().flatMap(each -> each.identities.stream()).toList();
+    List<Identity> identities = found.stream().flatMap(each -> each.identities().stream()).toList();
     if (identities.stream().map(Identity::clusterId).distinct().count() > 1) {
       throw new IllegalArgumentException("these folders belong to different clusters");
     }
@@ -83,17 +52,16 @@ public final class Salvage {
     setAside.removeAll(folders.keySet());
     var taken = new HashSet<String>();
     identities.forEach(each -> each.datasets().forEach(dataset -> taken.add(dataset.name())));
-    for (List<Found> group : byFork(found)) {
-      var disks = new LinkedHashMap<String, Disk>();
-      found.stream().filter(group::contains).forEach(each -> disks.put(each.name, each.disk));
-      var fork = new ForkSalvage(disks, owners, Set.copyOf(taken));
+    for (List<SalvagedFolder> group : SalvagedFolder.byFork(found)) {
+      var inOrder = found.stream().filter(group::contains).toList();
+      var fork = new ForkSalvage(inOrder, owners, Set.copyOf(taken));
       fork.catalog().datasets().forEach(dataset -> taken.add(dataset.name()));
       forks.add(fork);
-      folderNames.add(List.copyOf(disks.keySet()));
+      folderNames.add(inOrder.stream().flatMap(SalvagedFolder::paths).toList());
       if (group.size() > 1) {
         group.stream()
-            .filter(each -> each.chain.cut() == 0)
-            .forEach(each -> noteOverruled(each.name, fork.overruledIn(each.name)));
+            .filter(each -> each.chainedCut() == 0)
+            .forEach(each -> noteOverruled(each.name(), fork.overruledIn(each)));
       }
     }
   }
@@ -108,20 +76,6 @@ public final class Salvage {
                       + " itself, and add that file with 'restore --merge'")
                   .formatted(folder, datasets)));
     }
-  }
-
-  /** The newest come first, so that a folder from before a parting joins a longer fork. */
-  private static List<List<Found>> byFork(List<Found> found) {
-    var groups = new ArrayList<List<Found>>();
-    for (Found folder :
-        found.stream().sorted(Comparator.comparingLong(each -> -each.chain.cut())).toList()) {
-      groups.stream()
-          .filter(group -> group.stream().noneMatch(folder::partsFrom))
-          .findFirst()
-          .ifPresentOrElse(
-              group -> group.add(folder), () -> groups.add(new ArrayList<>(List.of(folder))));
-    }
-    return groups;
   }
 
   /**
