@@ -107,7 +107,9 @@ public final class Heart {
   }
 
   public List<String> warnings() {
-    return Stream.concat(warnings.stream(), tiles.warnings().stream()).toList();
+    return Stream.of(warnings, tiles.warnings(), isolation.warnings())
+        .flatMap(List::stream)
+        .toList();
   }
 
   public void onAskLoads() {

@@ -1,9 +1,14 @@
 package io.gridfold.control;
 
+import io.gridfold.control.ControlMessage.AskBeat;
+import io.gridfold.control.ControlMessage.TellBeat;
 import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Voters;
 import io.gridfold.peer.PeerMessage.Ping;
+import io.gridfold.peer.Peers;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -35,6 +40,10 @@ final class Isolation {
   private long diskCall;
 
   private long diskCallNanos;
+
+  /** For how long the cluster could have done without this node and its hung disk. */
+  private long spareNanos;
+
   private boolean cutOff;
 
   Isolation(Context context, BooleanSupplier raftIsBusy) {
@@ -47,19 +56,74 @@ final class Isolation {
   }
 
   boolean isStalled() {
-    long downNanos = context.tuning().downNanos();
     // A sound disk may take long over a large file, but not over the ledger's log.
-    return stalledNanos > downNanos || diskCallNanos > HUNG_DOWNS * downNanos;
+    return stalledNanos > context.tuning().downNanos()
+        || (isDiskHung() && (!votes() || spareNanos > HUNG_DOWNS * context.tuning().downNanos()));
+  }
+
+  private boolean isDiskHung() {
+    return diskCallNanos > HUNG_DOWNS * context.tuning().downNanos();
+  }
+
+  List<String> warnings() {
+    return isDiskHung() ? List.of(hungWarning(context.self())) : List.of();
+  }
+
+  private static String hungWarning(NodeId node) {
+    return "The disk of node " + node + " stands still. Mend it, or add a node.";
+  }
+
+  private boolean votes() {
+    return context.map().header().voters().current().contains(context.self());
+  }
+
+  private List<NodeId> otherVoters() {
+    return NodeLists.without(context.map().header().voters().current(), context.self());
+  }
+
+  /** Voters whose disks are slow together all stay, since the cluster would otherwise stop. */
+  private void watchOtherVoters(long nanos) {
+    if (!votes() || !isDiskHung() || !canBeSpared()) {
+      spareNanos = 0;
+      return;
+    }
+    spareNanos += nanos;
+    for (NodeId voter : otherVoters()) {
+      context
+          .peers()
+          .call(
+              voter,
+              AskBeat::new,
+              TellBeat.class,
+              StopCheck.ANSWER_NANOS,
+              Peers.GiveUp.AT_TIMEOUT,
+              answer -> {
+                if (answer != null && answer.beat().warnings().contains(hungWarning(voter))) {
+                  spareNanos = 0;
+                }
+              });
+    }
+  }
+
+  /** Whether the other voters are up, and three other machines can take this node's place. */
+  private boolean canBeSpared() {
+    ClusterMap map = context.map();
+    return otherVoters().stream().allMatch(map::isUp)
+        && map.nodes().stream()
+                .filter(node -> node.takesWork() && !node.id().equals(context.self()))
+                .map(NodeInfo::machine)
+                .distinct()
+                .count()
+            >= Placement.COPIES;
   }
 
   private void watchDisk(long nanos) {
     boolean was = isStalled();
     stalledNanos = raftIsBusy.getAsBoolean() ? stalledNanos + nanos : 0;
-    // A voter is judged by its log alone. A small cluster could not do without it.
-    boolean votes = context.map().header().voters().current().contains(context.self());
-    long call = votes ? 0 : context.env().disk().oldestCall();
+    long call = context.env().disk().oldestCall();
     diskCallNanos = call != 0 && call == diskCall ? diskCallNanos + nanos : 0;
     diskCall = call;
+    watchOtherVoters(nanos);
     if (isStalled() && !was) {
       LOG.warn("{} counts as down, because its disk stands still", context.self());
     }

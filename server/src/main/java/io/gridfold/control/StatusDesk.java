@@ -3,6 +3,7 @@ package io.gridfold.control;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.LostReadings;
 import io.gridfold.control.ControlMessage.AskStatus;
+import io.gridfold.control.ControlMessage.TellReach;
 import io.gridfold.control.ControlMessage.TellStatus;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
@@ -10,6 +11,7 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Losses;
 import io.gridfold.ledger.Refusals;
 import io.gridfold.peer.Peers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -20,6 +22,7 @@ import java.util.function.Consumer;
 public final class StatusDesk {
   private final Context context;
   private final Sequencer sequencer;
+  private final List<StopCheck> stopChecks = new ArrayList<>();
 
   public StatusDesk(Context context, Sequencer sequencer) {
     this.context = context;
@@ -45,7 +48,14 @@ public final class StatusDesk {
   }
 
   public void checkStop(NodeId node, CompletableFuture<List<String>> obstacles) {
-    new StopCheck(context, node, obstacles).start();
+    stopChecks.removeIf(StopCheck::isDone);
+    stopChecks.add(new StopCheck(context, node, obstacles));
+    stopChecks.getLast().start();
+  }
+
+  public void onTellReach(NodeId from, TellReach tell) {
+    stopChecks.forEach(check -> check.onTellReach(from, tell));
+    sequencer.onTellReach(from, tell);
   }
 
   public void describeLoss(CompletableFuture<LostReadings> done) {

@@ -2,7 +2,9 @@ package io.gridfold.control;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.control.ControlMessage.AskBeat;
+import io.gridfold.control.ControlMessage.AskReach;
 import io.gridfold.control.ControlMessage.TellBeat;
+import io.gridfold.control.ControlMessage.TellReach;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterMap;
@@ -11,7 +13,10 @@ import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Voters;
 import io.gridfold.peer.Peers;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -19,17 +24,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what speaks against stopping one node. Without it, every reading must have two checked
- * copies and the ledger a majority, and no other node may be at fault. Each is asked anew, since
- * the leader's heartbeats still show a node that has just stopped. Owned by the main loop.
+ * copies and the ledger a majority that every node reaches, and no other node may be at fault. Each
+ * is asked anew, since the leader's heartbeats still show a node that has just stopped. Owned by
+ * the main loop.
  */
 final class StopCheck {
-  private static final long ANSWER_NANOS = 2 * Tuning.SECONDS;
+  static final long ANSWER_NANOS = 2 * Tuning.SECONDS;
   private static final int NAMED_NODES = 10;
 
   private final Context context;
   private final NodeId leaver;
   private final CompletableFuture<List<String>> done;
   private final LastHeartbeats heartbeats;
+  private final long startedAtNanos;
+
+  /** The voters that have answered each node's pings. */
+  private final Map<NodeId, Set<NodeId>> reached = new HashMap<>();
+
   private int awaited;
 
   /** {@code done} gets a sentence for each obstacle. */
@@ -38,6 +49,7 @@ final class StopCheck {
     this.leaver = leaver;
     this.done = done;
     heartbeats = new LastHeartbeats(context);
+    startedAtNanos = context.nowNanos();
   }
 
   void start() {
@@ -58,7 +70,7 @@ final class StopCheck {
       return;
     }
     var asked = others().stream().filter(NodeInfo::isUp).toList();
-    awaited = asked.size() + 1;
+    awaited = asked.size();
     for (NodeInfo node : asked) {
       context
           .peers()
@@ -70,16 +82,49 @@ final class StopCheck {
               Peers.GiveUp.AT_TIMEOUT,
               this::onAnswer);
     }
-    onAnswer(null);
+    probe(asked.stream().map(NodeInfo::id).toList());
+  }
+
+  /** A node tells of its earlier pings, so each is asked until it reaches enough or time is up. */
+  private void probe(List<NodeId> asked) {
+    var unsure = asked.stream().filter(node -> !reachesMajority(node)).toList();
+    if (awaited == 0
+        && (unsure.isEmpty()
+            || ledgersObstacle() != null
+            || context.nowNanos() - startedAtNanos > ANSWER_NANOS)) {
+      context.freshness().fresh(_ -> done.complete(obstacles()));
+      return;
+    }
+    var ask = new AskReach(context.map().header().voters().current(), context.nowNanos());
+    unsure.forEach(node -> context.send(node, ask));
+    context.loop().schedule(Reach.latelyNanos(context) / 5, () -> probe(asked));
+  }
+
+  void onTellReach(NodeId node, TellReach tell) {
+    if (tell.askedAtNanos() - startedAtNanos >= 0) {
+      reached.computeIfAbsent(node, _ -> new HashSet<>()).addAll(tell.nodes());
+    }
+  }
+
+  boolean isDone() {
+    return done.isDone();
+  }
+
+  private boolean reachesMajority(NodeId node) {
+    List<NodeId> voters = context.map().header().voters().current();
+    Set<NodeId> answering = reached.getOrDefault(node, Set.of());
+    return voters.stream()
+            .filter(
+                voter -> voter.equals(node) || (answering.contains(voter) && !voter.equals(leaver)))
+            .count()
+        >= Voters.majority(voters.size());
   }
 
   private void onAnswer(@Nullable TellBeat answer) {
     if (answer != null) {
       heartbeats.take(answer.beat());
     }
-    if (--awaited == 0) {
-      context.freshness().fresh(_ -> done.complete(obstacles()));
-    }
+    awaited--;
   }
 
   private List<String> obstacles() {
@@ -96,6 +141,13 @@ final class StopCheck {
     }
     if (ledgersObstacle() instanceof String obstacle) {
       obstacles.add(obstacle);
+    } else {
+      others().stream()
+          .map(NodeInfo::id)
+          .filter(node -> isSound(node) && !reachesMajority(node))
+          .limit(NAMED_NODES)
+          .forEach(node ->
+              obstacles.add("Node " + node + " would reach no majority of the ledger's members."));
     }
     long thin =
         map.tiles().stream()

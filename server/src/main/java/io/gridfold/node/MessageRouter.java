@@ -131,7 +131,7 @@ record MessageRouter(
       case TileMessage.NextPage ask -> roles.scans.onNextPage(from, ask);
       case TileMessage.Verify verify -> roles.tiles.verify(verify.tiles());
       case ControlMessage.AskReach ask -> sequencer.onAskReach(from, ask);
-      case ControlMessage.TellReach tell -> sequencer.onTellReach(from, tell);
+      case ControlMessage.TellReach tell -> statusDesk.onTellReach(from, tell);
       case ControlMessage.AskBeat ask -> roles.heart.onAskBeat(from, ask);
       case ControlMessage.AskLoads _ -> roles.heart.onAskLoads();
       case TileMessage.AskSearches ask -> roles.onAskSearches(from, ask);

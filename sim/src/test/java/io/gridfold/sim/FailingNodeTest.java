@@ -5,9 +5,11 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.sim.client.Client;
 import io.gridfold.sim.cluster.Health;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.tile.TileMessage;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,13 +99,46 @@ final class FailingNodeTest {
   }
 
   @Test
-  @ExpectedToFail("it looks well")
   void aMemberWhoseTilesHangDoesNotLookWell() {
     Member faulty = health.inLedger("member").getFirst();
     faulty.host().hangOneDiskCall();
     scene.feed(leader, 35 * SECONDS);
     boolean named = health.warns("disk") || !health.shows(faulty, "up");
     assertTrue(named || !faulty.isReady(), "it looks well");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"member", "leader"})
+  void norDoesItHoldUpAnothersDrain(String role) {
+    var grown = new Scene(1, Scene.oneTile(), 3);
+    Member faulty = grown.rig.health().inLedger(role).getFirst();
+    Member leaver = grown.rig.health().inLedger("member").getLast();
+    grown.write(leaver, grown.newReadings(20));
+    grown.rig.cluster().join("m3", List.of(leaver.host().id()));
+    Member gateway = grown.rig.cluster().join("m4", List.of(leaver.host().id()));
+    grown.rig.health().await();
+    faulty.host().hangOneDiskCall();
+    grown.swallow(
+        (to, message) -> to.equals(faulty.host()) && message instanceof TileMessage.Verify);
+    var _ = Client.naming(gateway.service().orElseThrow()).drain(leaver.name());
+    grown.feed(gateway, 2 * SECONDS);
+    grown.world.runFor(40 * SECONDS);
+    assertTrue(grown.rig.health().shows(leaver, "drained"), "the drain waits");
+    grown.write(gateway, grown.newReadings(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4, 5})
+  void writesGoOnWhileEveryMembersDiskHasALongCall(int nodes) {
+    var slow = new Scene(1, Scene.oneTile(), nodes);
+    slow.rig.health().inLedger("member", "leader").forEach(node -> node.host().hangOneDiskCall());
+    for (int i = 0; i < 60; i++) {
+      slow.world.runFor(SECONDS);
+      var ready = slow.nodes().stream().filter(Member::isReady).toList();
+      assertTrue(ready.size() >= Math.min(nodes, 3), "too few are ready");
+      slow.write(ready.getLast(), slow.newReadings(1));
+    }
+    assertTrue(slow.rig.health().warns("stands still"));
   }
 
   private Member replicaOutsideTheLedger() {
