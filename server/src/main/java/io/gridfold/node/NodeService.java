@@ -43,6 +43,8 @@ final class NodeService implements Service {
    */
   private static final int EARLY_QUERIES_A_CORE = 48;
 
+  private static final String CHECKING =
+      "this node serves, but is still checking files of which only one other machine has a copy";
   private static final String STARTING = "this node is starting";
 
   /** What the process has to warn of, beside what the node itself finds. */
@@ -101,13 +103,15 @@ final class NodeService implements Service {
                 caughtUp = true;
               }
               checkedAtNanos = env.loop().nanoTime();
-              ready = serves && whileWarming == null;
-              started.roles.setReady(ready);
-              whyUnready = level ? "this node is warming up" : started.whyUnready();
+              boolean warm = serves && whileWarming == null;
+              ready = warm && !started.roles.firstCheck.holdsBack();
+              started.roles.setReady(warm);
+              whyUnready =
+                  warm ? CHECKING : level ? "this node is warming up" : started.whyUnready();
               started.roles.heart.setWarnings(
                   Stream.concat(started.warnings().stream(), warnings.stream()).toList());
               started.roles.heart.setTokensDigest(tokensDigest);
-              if (ready) {
+              if (warm) {
                 started.onReady();
               }
               readyGauge.accept(ready ? 1 : 0);

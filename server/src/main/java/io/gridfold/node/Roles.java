@@ -1,6 +1,7 @@
 package io.gridfold.node;
 
 import io.gridfold.api.Export;
+import io.gridfold.control.FirstCheck;
 import io.gridfold.control.Heart;
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.DiskReserve;
@@ -54,6 +55,7 @@ final class Roles {
   final QueryGateway queries;
   final ShortPath aggregates;
   final Heart heart;
+  final FirstCheck firstCheck;
 
   final IntakeReplica intake;
   final StreamWriters writers;
@@ -109,6 +111,7 @@ final class Roles {
     aggregates = new ShortPath(context, reads, queries);
     scans = new Scans(context, tiles);
     exports = new ExportGateway(context, queries);
+    firstCheck = new FirstCheck(context, tiles);
     heart = new Heart(context, relays, tiles, intake, sampler, reserve, ledgerCaughtUp, raftIsBusy);
   }
 
@@ -118,6 +121,7 @@ final class Roles {
     scans.start();
     intake.start();
     heart.start();
+    firstCheck.start();
   }
 
   void advance() {

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -206,6 +207,16 @@ public final class Tiles {
   /** Notes that a replica starts from files that have not been read. */
   void doubt(Replica replica) {
     scrubber.unchecked.add(replica);
+  }
+
+  /** The tiles that it serves, and has yet to read through or to get. */
+  public List<Tile> unchecked() {
+    return Stream.concat(
+            scrubber.unchecked.stream(),
+            awake().stream().filter(replica -> replica.follower == null))
+        .map(replica -> replica.tile)
+        .filter(tile -> !tile.isPlanned() && tile.replicas().contains(context.self()))
+        .toList();
   }
 
   int uncheckedCount() {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.SimDisk;
 import io.gridfold.tile.TileMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +77,6 @@ class LittleRoomTest {
   }
 
   @Test
-  @ExpectedToFail("the tile stayed")
   void aTileOfSlabsThatNoLongerFitsGoesToANodeWithRoom() {
     loseATileThatNoLongerFits(true);
   }
@@ -88,7 +88,12 @@ class LittleRoomTest {
     segments(small).forEach(small.host().disk()::loseFile);
     small.host().disk().fill(RESERVE_BYTES + tileBytes / 2);
     scene.rig.cluster().release(small);
-    scene.world.runFor(10 * SECONDS);
+    // The node soon deletes its buffer's spare files, which would make room for the tile.
+    SimDisk disk = small.host().disk();
+    for (int i = 0; i < 10_000; i++) {
+      scene.world.runFor(MILLIS);
+      disk.fill(Math.min(disk.freeBytes(), RESERVE_BYTES + tileBytes / 2));
+    }
     assertFalse(scene.replicas().contains(small), "the tile stayed");
     scene.finish();
   }

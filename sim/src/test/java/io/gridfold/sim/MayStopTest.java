@@ -96,6 +96,57 @@ class MayStopTest {
   }
 
   @Test
+  void norTheOnlyMemberThatBothOthersReach() {
+    scene = new Scene(1, Scene.oneTile(), 3);
+    Member bridge = scene.rig.health().inLedger("leader").getFirst();
+    List<Member> apart = scene.rig.health().inLedger("member");
+    var one = List.of(apart.getFirst().host());
+    var other = List.of(apart.getLast().host());
+    scene.write(bridge, scene.newReadings(20));
+    scene.world.network().block(one, other);
+    scene.world.network().block(other, one);
+    scene.world.runFor(10 * SECONDS);
+    assertSays("would reach no majority", bridge, bridge);
+    awaitLeave(bridge, apart.getFirst());
+    scene.world.network().heal();
+    awaitLeave(bridge, bridge);
+  }
+
+  /** The third machine is gone for good, and the script goes by readiness alone. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenBothOfAPairAreReadyEitherDiskMayGo(boolean bothRestart) {
+    startWithSlowCopies();
+    Member damaged = scene.nodes().get(0);
+    Member emptied = scene.nodes().get(1);
+    stop(scene.nodes().get(2));
+    scene.rig.health().awaitPair(scene.world.nowNanos());
+    restartDamaged(damaged);
+    if (bothRestart) {
+      emptied.host().crash();
+    }
+    assertTrue(scene.world.runUntil(() -> damaged.isReady() && emptied.isReady(), 120 * SECONDS));
+    empty(emptied);
+    scene.world.runFor(60 * SECONDS);
+    scene.export(emptied);
+    scene.rig.history().check();
+  }
+
+  @Test
+  @ExpectedToFail("both may stop")
+  void norTwoThatAreAskedAboutAtOnce() {
+    scene = new Scene(1, Scene.oneTile(), 3);
+    Member one = scene.nodes().getFirst();
+    Member other = scene.nodes().getLast();
+    scene.write(one, scene.newReadings(20));
+    awaitLeave(one, one);
+    var first = one.service().orElseThrow().obstaclesToStopping(one.name());
+    var second = ask(other, other.name());
+    assertTrue(scene.world.runUntil(first::isDone, 5 * SECONDS));
+    assertTrue(!first.resultNow().isEmpty() || !second.resultNow().isEmpty(), "both may stop");
+  }
+
+  @Test
   void norALoneNode() {
     scene = new Scene(1, Scene.oneTile(), 1);
     assertSays("no majority", scene.rig.anyNode(), scene.rig.anyNode());

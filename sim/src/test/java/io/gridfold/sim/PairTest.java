@@ -113,7 +113,7 @@ final class PairTest {
 
   /** Reading the files takes minutes here. A balancer needs one node meanwhile. */
   @Test
-  void aRestartedPairIsReadyAndServesBeforeItHasCheckedItsFiles() {
+  void aRestartedPairServesAndHasAReadyNodeUntilBothHaveCheckedTheirFiles() {
     start(Scene.oneTile().with("copyBytesPerSecond", 1L << 8).with("scrubNanos", NEVER));
     for (int i = 0; i < 40; i++) {
       scene.write(leader, scene.newReadings(20));
@@ -122,12 +122,17 @@ final class PairTest {
     leave();
     health.awaitPair(scene.world.nowNanos());
     List.of(leader, other).forEach(node -> node.host().reboot());
-    assertTrue(scene.world.runUntil(() -> leader.isReady() && other.isReady(), 5 * SECONDS));
+    assertTrue(scene.world.runUntil(() -> leader.isReady() || other.isReady(), 5 * SECONDS));
     for (Member node : List.of(leader, other)) {
       scene.write(node, scene.newReadings(5));
       scene.export(node);
     }
     health.await(() -> health.warns("still checking their files"), "the status does not say so");
+    for (int i = 0; !leader.isReady() || !other.isReady(); i++) {
+      assertTrue(leader.isReady() || other.isReady(), "neither is ready");
+      assertTrue(i < 20_000, "one stays unready");
+      scene.world.runFor(SECONDS / 10);
+    }
   }
 
   /** It is up, and stores chunks, but cannot be given its vote back. */

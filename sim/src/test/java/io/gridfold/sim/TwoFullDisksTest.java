@@ -119,6 +119,24 @@ class TwoFullDisksTest {
     assertTakesWrites(replicas.getLast());
   }
 
+  /** No vote can move, since that takes an entry on one of those disks. */
+  @Test
+  @ExpectedToFail("a write keeps failing")
+  void writesGoOnThoughTwoOfThreeMembersLoseEveryByteAtOnce() {
+    scene = new Scene(1, SETTINGS, 4);
+    Member gateway = scene.rig.health().inLedger("leader").getFirst();
+    scene.write(gateway, scene.newReadings(20));
+    scene.rig.health().inLedger("member").forEach(node -> keepFull(node.host()));
+    scene.feed(gateway, 5 * SECONDS);
+    scene.write(gateway, scene.newReadings(1));
+  }
+
+  private void keepFull(Host host) {
+
+    host.disk().fill(0);
+    scene.world.after(MILLIS, () -> keepFull(host));
+  }
+
   @Test
   void aPlanOnThoseDisksIsDrawnAgain() {
     scene = new Scene(1, SETTINGS.with("tileMaxRows", 300L).with("retileNanos", 3 * SECONDS), 5);
