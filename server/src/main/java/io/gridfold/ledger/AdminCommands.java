@@ -163,7 +163,7 @@ public final class AdminCommands {
         Tags known = tags(dataset.name());
         declared.put(
             dataset.name(),
-            known.text().equals(dataset.tags()) ? known : Tags.parse(dataset.tags()));
+            known.text().equals(dataset.tags()) ? known : Tags.parseAnew(dataset.tags()));
       }
     }
     tags = declared;

@@ -1,10 +1,13 @@
 package io.gridfold.reading;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,9 @@ public final class Tags {
   public static final int MOST = 1 + MOST_LISTS;
 
   public static final Tags NONE = new Tags("");
+
+  private static final Map<String, WeakReference<Tags>> IN_USE =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   private final String text;
   private final List<Tag> list;
@@ -102,9 +108,26 @@ public final class Tags {
     }
   }
 
-  /** Reads what {@link #text} gave, or throws {@link IllegalArgumentException}. */
+  /**
+   * Reads what {@link #text} gave, or throws {@link IllegalArgumentException}. Tags that are in use
+   * are shared, and not read again.
+   */
   public static Tags parse(String text) {
-    return text.isEmpty() ? NONE : new Tags(text);
+    return IN_USE.get(text) instanceof WeakReference<Tags> known && known.get() instanceof Tags tags
+        ? tags
+        : parseAnew(text);
+  }
+
+  /** The same as an object of its own, unless it is empty. */
+  public static Tags parseAnew(String text) {
+    if (text.isEmpty()) {
+      return NONE;
+    }
+    var tags = new Tags(text);
+    // An entry would keep its old key, and go with that.
+    IN_USE.remove(text);
+    IN_USE.put(text, new WeakReference<>(tags));
+    return tags;
   }
 
   /** A first declaration. One past a limit throws {@link IllegalArgumentException}. */
