@@ -120,7 +120,9 @@ record BodyParser(
         Rows.join(batches.stream().map(Parsed::rows).toList()),
         batches.stream().mapToLong(Parsed::rejected).sum(),
         batches.stream().flatMap(batch -> batch.errors().stream()).toList(),
-        batches.stream().mapToLong(Parsed::passedOver).sum());
+        batches.stream().mapToLong(Parsed::passedOver).sum(),
+        batches.getLast().foundTags(),
+        batches.getLast().quantity());
   }
 
   static long heapBytes(List<Parsed> batches) {

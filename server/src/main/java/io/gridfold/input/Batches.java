@@ -33,6 +33,9 @@ final class Batches {
    */
   boolean keepsBadTags;
 
+  /** That of the first good row, and so of all. */
+  String quantity = Quantity.UNNAMED;
+
   Batches(
       InputFormat format,
       InputOptions options,
@@ -116,6 +119,6 @@ final class Batches {
 
   /** What has not been handed on. */
   Parsed current() {
-    return new Parsed(rows.build(), rejected, List.copyOf(errors), passedOver, foundTags);
+    return new Parsed(rows.build(), rejected, List.copyOf(errors), passedOver, foundTags, quantity);
   }
 }

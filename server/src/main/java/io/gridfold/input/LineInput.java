@@ -2,14 +2,16 @@ package io.gridfold.input;
 
 import static io.gridfold.input.BadInputException.quote;
 
+import io.gridfold.reading.MixedQuantities;
 import java.io.IOException;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one input of InfluxDB's line protocol, {@code measurement,tag=text field=1.5 time}. The
- * measurement is ignored. {@link PlainLines} is offered each line first. One thread uses it.
+ * Reads one input of InfluxDB's line protocol, {@code measurement,tag=text field=1.5 time}. All its
+ * lines must be of one {@link Quantity}. {@link PlainLines} is offered each line first. One thread
+ * uses it.
  */
 final class LineInput {
   private static final Pattern WHOLE = Pattern.compile("-?\\d++i|\\d++u");
@@ -56,7 +58,7 @@ final class LineInput {
 
   void read() throws IOException {
     var row = new PlainRow(text, options, '.', clockMillis, batches);
-    var plain = new PlainLines(text, row, options, tags, fields);
+    var plain = new PlainLines(text, row, options, tags, fields, batches);
     while (text.hasMore()) {
       if (PlainRow.suits(options, '.') && draft.readsPoints() && text.take(plain)) {
         tokens.countLine();
@@ -97,12 +99,29 @@ final class LineInput {
       throw tokens.fatal("a quote that opens here is closed on a later line, in the wrong place");
     }
     String fault = time != null && whole ? finish(time) : syntaxFault(time);
+    if (fault == null && draft.fault() == null) {
+      fault = settleQuantity(measurement);
+    }
     if (fault == null) {
       draft.end(line);
       batches.handOnIfFull();
     } else {
       draft.reject(line, fault);
     }
+  }
+
+  /** Gives what is wrong with a line that is otherwise good. */
+  private @Nullable String settleQuantity(String measurement) {
+    String quantity =
+        Quantity.isInMeasurement(options, choice)
+            ? Quantity.ofMeasurement(options, measurement)
+            : Quantity.ofField(options);
+    if (batches.quantity.equals(Quantity.UNNAMED)) {
+      batches.quantity = quantity;
+    }
+    return quantity.equals(batches.quantity)
+        ? null
+        : MixedQuantities.fault(batches.quantity, quantity);
   }
 
   /** Takes what follows a comment's first word. */

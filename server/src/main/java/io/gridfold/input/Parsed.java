@@ -13,16 +13,22 @@ import java.util.stream.IntStream;
  * @param passedOver the lines of CSV that were taken for titles or comments, or that {@code skip=}
  *     covers
  * @param foundTags for {@link NamedTags}, the mask of the tags whose keys the input has had so far
+ * @param quantity the {@link Quantity} of all its rows
  */
 public record Parsed(
-    Rows rows, long rejected, List<BadRow> errors, long passedOver, int foundTags) {
+    Rows rows,
+    long rejected,
+    List<BadRow> errors,
+    long passedOver,
+    int foundTags,
+    String quantity) {
   public static final int MAX_ERRORS = 100;
 
   /** The code of a rejected row that {@link Input#streamForSeal} hands on. No tags have it. */
   public static final int BAD_TAGS = Character.MAX_VALUE;
 
   public Parsed(Rows rows, long rejected, List<BadRow> errors, long passedOver) {
-    this(rows, rejected, errors, passedOver, 0);
+    this(rows, rejected, errors, passedOver, 0, Quantity.UNNAMED);
   }
 
   /** Leaves out the rows that have {@link #BAD_TAGS}. */
@@ -34,7 +40,7 @@ public record Parsed(
     IntStream.range(0, rows.size())
         .filter(row -> rows.tag(row) != BAD_TAGS)
         .forEach(row -> good.add(rows, row));
-    return new Parsed(good.build(), rejected, errors, passedOver, foundTags);
+    return new Parsed(good.build(), rejected, errors, passedOver, foundTags, quantity);
   }
 
   /** A row's line, or its number in a JSON array, from 1, and what is wrong with it. */

@@ -1,5 +1,8 @@
 package io.gridfold.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
 /** Reads a line of line protocol that holds a {@link PlainRow}. One thread uses it. */
@@ -12,8 +15,21 @@ final class PlainLines implements BooleanSupplier {
   private final InputKey fields;
   private final KnownKeys keys;
   private final KeyChoice choice = new KeyChoice();
+  private final InputOptions options;
+  private final Batches batches;
 
-  PlainLines(PlainText text, PlainRow row, InputOptions options, InputKey tags, InputKey fields) {
+  /** The text of a measurement that is known to name the input's quantity. */
+  private byte[] measurement = {};
+
+  PlainLines(
+      PlainText text,
+      PlainRow row,
+      InputOptions options,
+      InputKey tags,
+      InputKey fields,
+      Batches batches) {
+    this.options = options;
+    this.batches = batches;
     this.text = text;
     this.row = row;
     this.tags = tags;
@@ -28,10 +44,12 @@ final class PlainLines implements BooleanSupplier {
     row.begin();
     keys.beginRow();
     choice.beginRow();
+    int start = text.at;
     // A byte-order mark, which is negative, may stand before a comment.
     if (text.bytes[text.at] <= '#' || !text.skipEscapedName()) {
       return false;
     }
+    int end = text.at;
     while (text.skip(',')) {
       int won = readKey(tags);
       if (won < 0 || !row.readTag(won)) {
@@ -49,9 +67,28 @@ final class PlainLines implements BooleanSupplier {
     } while (text.skip(','));
     return text.skip(' ')
         && choice.hasExactly(keyedFields)
+        && hasQuantityOfInput(start, end)
         && row.readTimestamp(precision)
         && text.skipLineEnd()
         && row.end();
+  }
+
+  /** Takes where the measurement is. The general way settles the quantity, at the first line. */
+  private boolean hasQuantityOfInput(int from, int until) {
+    if (!Quantity.isInMeasurement(options, choice)) {
+      return Quantity.ofField(options).equals(batches.quantity);
+    }
+    if (Arrays.equals(measurement, 0, measurement.length, text.bytes, from, until)) {
+      return true;
+    }
+    // Each backslash in a plain name is an escape.
+    String name = new String(text.bytes, from, until - from, UTF_8).replace("\\", "");
+    if (name.indexOf('\ufffd') >= 0
+        || !Quantity.ofMeasurement(options, name).equals(batches.quantity)) {
+      return false;
+    }
+    measurement = Arrays.copyOfRange(text.bytes, from, until);
+    return true;
   }
 
   /** Gives the mask of the one field that the key holds, 0 for none, or -1 if it is not plain. */

@@ -84,7 +84,7 @@ class FeedFuzzTest {
     return switch (format) {
       case PARQUET -> throw new AssertionError("it is no text");
       case LINE ->
-          "m,"
+          "speed,"
               + shuffled("id=" + sensor.replaceAll("[ ,=]", "\\\\$0"), "host=h")
               + " "
               + shuffled(

@@ -3,6 +3,7 @@ package io.gridfold.cli.data;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.InputFormat;
+import io.gridfold.input.Quantity;
 import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
@@ -113,7 +114,10 @@ public final class ImportCommand implements Callable<Integer> {
                         dataset,
                         declared.tags(),
                         rows,
-                        declared.addTo(stored ? StoredReadings.CSV_TYPE : Uploader.CSV_TYPE)),
+                        declared.addTo(
+                            Quantity.addTo(
+                                stored ? StoredReadings.CSV_TYPE : Uploader.CSV_TYPE,
+                                run.quantity()))),
                 uploader::await,
                 uploader::acknowledgedRows);
         run.requireGoodRows(uploader.acknowledgedRows());

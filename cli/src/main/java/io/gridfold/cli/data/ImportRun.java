@@ -5,7 +5,9 @@ import io.gridfold.input.BadInputException;
 import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
+import io.gridfold.input.Quantity;
 import io.gridfold.input.StoredReadings;
+import io.gridfold.reading.MixedQuantities;
 import io.gridfold.reading.Rows;
 import java.io.EOFException;
 import java.io.IOException;
@@ -62,6 +64,8 @@ final class ImportRun {
 
   /** Spark writes empty parts, whose footers prove them whole. They are faults only if all are. */
   private final Set<String> emptyTables = new ConcurrentSkipListSet<>();
+
+  private String quantity = Quantity.UNNAMED;
 
   ImportRun(List<Path> files, ImportReader.Settings settings, TagCheck tags) throws IOException {
     this.files = files;
@@ -162,12 +166,26 @@ final class ImportRun {
       reader.read(
           batch -> {
             tally.add(reader.format, batch);
+            requireOneQuantity(batch.quantity());
             if (piped) {
               tags.checkPiped(batch);
             }
           },
           rows -> sink.accept(rows, reader.stored));
     }
+  }
+
+  private synchronized void requireOneQuantity(String next) {
+    if (quantity.equals(Quantity.UNNAMED)) {
+      quantity = next;
+    } else if (!next.equals(Quantity.UNNAMED) && !next.equals(quantity)) {
+      throw new BadInputException(MixedQuantities.fault(quantity, next));
+    }
+  }
+
+  /** That of all the lines of line protocol so far. */
+  synchronized String quantity() {
+    return quantity;
   }
 
   private void readParquet(Path file, Tally tally, Sink sink) throws IOException {

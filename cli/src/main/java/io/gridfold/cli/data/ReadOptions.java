@@ -122,7 +122,7 @@ public final class ReadOptions {
   @Option(
       names = "--unknown",
       paramLabel = "TEXT",
-      description = "What the input has for a tag that is not known, such as -1.")
+      description = "What the input has for a tag that is not known, such as -1 or '360|511'.")
   private @Nullable String unknown;
 
   boolean namesTags() {

@@ -5,10 +5,13 @@ import io.gridfold.cli.data.Target;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
+import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -52,10 +55,24 @@ record BatchStore(
     }
     writer.writeFor(declared);
     var records = new ArrayList<Parsed>(values.size());
+    var refusals = new HashMap<String, Optional<String>>();
     for (byte[] value : values) {
-      records.add(reader.read(value, nowMillis));
+      Parsed read = reader.read(value, nowMillis);
+      records.add(
+          refusals
+              .computeIfAbsent(read.quantity(), writer::refusalOf)
+              .map(cause -> refused(read, cause))
+              .orElse(read));
       writer.add(records.getLast().rows());
     }
     return new Stored(records, writer.flush());
+  }
+
+  private static Parsed refused(Parsed record, String cause) {
+    return new Parsed(
+        Rows.NONE,
+        record.rejected() + record.rows().size(),
+        List.of(new Parsed.BadRow(1, cause)),
+        record.passedOver());
   }
 }

@@ -5,6 +5,7 @@ import io.gridfold.input.Input;
 import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
+import io.gridfold.input.Quantity;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.io.ByteArrayInputStream;
@@ -59,14 +60,18 @@ record RecordReader(InputOptions options) {
     try {
       return Input.parse(format, options, value, nowMillis);
     } catch (BadInputException e) {
+      var fault = List.of(new Parsed.BadRow(e.line(), e.reason()));
       // A fault with no line is about all rows, as a foreign coordinate system is.
-      Rows above = e.line() == 0 ? Rows.NONE : rowsAboveFault(format, value, nowMillis);
-      return new Parsed(above, 1, List.of(new Parsed.BadRow(e.line(), e.reason())), 0);
+      return e.line() == 0
+          ? new Parsed(Rows.NONE, 1, fault, 0)
+          : readAbove(fault, format, value, nowMillis);
     }
   }
 
-  private Rows rowsAboveFault(InputFormat format, byte[] value, long nowMillis) {
+  private Parsed readAbove(
+      List<Parsed.BadRow> fault, InputFormat format, byte[] value, long nowMillis) {
     var above = new RowsBuilder(0);
+    var quantity = new String[] {Quantity.UNNAMED};
     try {
       Input.stream(
           format,
@@ -75,6 +80,7 @@ record RecordReader(InputOptions options) {
           () -> nowMillis,
           1,
           batch -> {
+            quantity[0] = batch.quantity();
             for (int row = 0; row < batch.rows().size(); row++) {
               above.add(batch.rows(), row);
             }
@@ -84,7 +90,7 @@ record RecordReader(InputOptions options) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return above.build();
+    return new Parsed(above.build(), 1, fault, 0, 0, quantity[0]);
   }
 
   /** If not, the record is one object printed over several lines, or that line is broken. */

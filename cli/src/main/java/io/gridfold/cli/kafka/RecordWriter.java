@@ -6,11 +6,14 @@ import io.gridfold.cli.data.Uploader;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.WriteResult;
+import io.gridfold.input.Quantity;
+import io.gridfold.reading.MixedQuantities;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -70,6 +73,25 @@ final class RecordWriter implements AutoCloseable {
     batch = new RowsBuilder(0);
     outcome = new Outcome();
     sentRows = 0;
+  }
+
+  /** Why the dataset takes no rows of a quantity, if so. One that has none yet keeps this one. */
+  Optional<String> refusalOf(String quantity) {
+    if (quantity.equals(Quantity.UNNAMED)) {
+      return Optional.empty();
+    }
+    try {
+      var _ =
+          cluster.write(
+              dataset,
+              declared.addTo(Quantity.addTo("text/csv", quantity)),
+              Uploader.body(Rows.NONE, declared.tags()),
+              Map.of());
+      return Optional.empty();
+    } catch (GridfoldException e) {
+      return Optional.of(
+          Optional.ofNullable(e.getMessage()).filter(MixedQuantities::isIn).orElseThrow(() -> e));
+    }
   }
 
   void add(Rows rows) {
