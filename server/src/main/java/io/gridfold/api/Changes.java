@@ -25,7 +25,12 @@ public interface Changes {
   }
 
   /** Gives a dataset more tags or names, creating it if needed, and gives the cut that did it. */
-  CompletableFuture<Long> declare(String dataset, Tags tags);
+  default CompletableFuture<Long> declare(String dataset, Tags tags) {
+    return declare(dataset, tags, 0);
+  }
+
+  /** The same, with a retention from its first cut. One that exists keeps its own. */
+  CompletableFuture<Long> declare(String dataset, Tags tags, long retentionMillis);
 
   /** Creates an empty dataset unless there is one, and gives a cut at which it exists. */
   default CompletableFuture<Long> create(String dataset) {

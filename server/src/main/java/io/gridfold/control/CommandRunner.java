@@ -13,6 +13,7 @@ import io.gridfold.reading.Tags;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs admin commands on the leader: creating, retaining, tagging and deleting datasets, draining
@@ -76,9 +77,7 @@ final class CommandRunner implements Policy {
             // Unchanged, but a deletion that is still being sent sees that it has been overtaken.
             draft.datasets.add(dataset);
           } else if (hasRoomForDataset(draft)) {
-            long horizonMillis =
-                clocks == null ? 0 : clocks.agreedHorizon(command.retentionMillis());
-            create(draft, command, horizonMillis, placer);
+            create(draft, command, clocks, placer);
           }
         }
         case RETAIN ->
@@ -87,7 +86,7 @@ final class CommandRunner implements Policy {
                     Objects.requireNonNull(dataset),
                     command.retentionMillis(),
                     Objects.requireNonNull(clocks));
-        case DECLARE -> declare(draft, command, placer);
+        case DECLARE -> declare(draft, command, clocks, placer);
         case DELETE -> {
           int id = Objects.requireNonNull(dataset).id();
           draft.removedDatasets.add(id);
@@ -120,7 +119,8 @@ final class CommandRunner implements Policy {
     return draft.map.datasets().size() + draft.datasets.size() < Dataset.MAX_COUNT;
   }
 
-  private static void declare(Draft draft, AdminCommand command, LayerPlacer placer) {
+  private static void declare(
+      Draft draft, AdminCommand command, @Nullable Clocks clocks, LayerPlacer placer) {
     Dataset dataset = draft.map.dataset(command.name());
     Tags tags = command.tagsFor(dataset);
     if (dataset != null) {
@@ -130,13 +130,14 @@ final class CommandRunner implements Policy {
         HorizonMoves.renewStreams(draft);
       }
     } else if (hasRoomForDataset(draft)) {
-      create(draft, command, 0, placer);
+      create(draft, command, clocks, placer);
       draft.datasets.add(draft.datasets.removeLast().with(tags));
     }
   }
 
   private static void create(
-      Draft draft, AdminCommand command, long horizonMillis, LayerPlacer placer) {
+      Draft draft, AdminCommand command, @Nullable Clocks clocks, LayerPlacer placer) {
+    long horizonMillis = clocks == null ? 0 : clocks.agreedHorizon(command.retentionMillis());
     int dataset = draft.addDataset(command.name(), command.retentionMillis(), horizonMillis);
     FirstLayers.add(draft, dataset, Tile.Stage.FIRST, command.places(), placer);
   }

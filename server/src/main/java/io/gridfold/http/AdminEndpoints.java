@@ -27,14 +27,18 @@ record AdminEndpoints(Service service) {
 
   void create(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
-    long millis =
-        parameters.get("retention") instanceof String age
-            ? QueryTimes.duration("retention", age)
-            : 0;
+    long millis = firstRetention(parameters);
     replyCut(
         exchange,
         "create dataset " + dataset + (millis == 0 ? "" : " with a retention of " + millis + "ms"),
         changes(exchange).create(dataset, millis));
+  }
+
+  /** For a dataset that the request creates. */
+  private static long firstRetention(Parameters parameters) {
+    return parameters.get("retention") instanceof String age
+        ? QueryTimes.duration("retention", age)
+        : 0;
   }
 
   void setRetention(Exchange exchange, Parameters parameters) {
@@ -60,6 +64,7 @@ record AdminEndpoints(Service service) {
 
   void declare(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
+    long millis = firstRetention(parameters);
     exchange.readBody(
         new Body(
             exchange,
@@ -73,8 +78,10 @@ record AdminEndpoints(Service service) {
               }
               replyCut(
                   exchange,
-                  "declare the tags of dataset " + dataset,
-                  changes(exchange).declare(dataset, tags));
+                  "declare the tags of dataset "
+                      + dataset
+                      + (millis == 0 ? "" : ", if new with a retention of " + millis + "ms"),
+                  changes(exchange).declare(dataset, tags, millis));
             }));
   }
 

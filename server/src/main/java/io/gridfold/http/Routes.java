@@ -69,7 +69,8 @@ final class Routes {
         new Route(POST, "/v1/loss/accept", ADMIN, List.of("id"), admin::acceptLoss),
         new Route(PUT, DATASET, ADMIN, List.of("retention"), admin::create),
         new Route(PUT, DATASET + "/retention", ADMIN, NONE, admin::setRetention).readingBody(),
-        new Route(PUT, DATASET + "/tags", ADMIN, NONE, admin::declare).readingBody(),
+        new Route(PUT, DATASET + "/tags", ADMIN, List.of("retention"), admin::declare)
+            .readingBody(),
         onDataset(GET, "/tags", READ, NONE, status::tags).forAnyRight(),
         new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),
         new Route(POST, "/v1/bootstrap", ADMIN, NONE, (e, _) -> admin.bootstrap(e)),

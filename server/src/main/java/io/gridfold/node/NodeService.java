@@ -124,8 +124,8 @@ final class NodeService implements Service {
   }
 
   @Override
-  public CompletableFuture<Long> declare(String dataset, Tags tags) {
-    return unconditional.declare(dataset, tags);
+  public CompletableFuture<Long> declare(String dataset, Tags tags, long retentionMillis) {
+    return unconditional.declare(dataset, tags, retentionMillis);
   }
 
   @Override
@@ -319,9 +319,10 @@ final class NodeService implements Service {
     }
 
     @Override
-    public CompletableFuture<Long> declare(String dataset, Tags tags) {
+    public CompletableFuture<Long> declare(String dataset, Tags tags, long retentionMillis) {
       return command(
-          new AdminCommand(AdminCommand.Kind.DECLARE, dataset, 0, tags.text(), List.of(), 0));
+          new AdminCommand(
+              AdminCommand.Kind.DECLARE, dataset, retentionMillis, tags.text(), List.of(), 0));
     }
 
     @Override

@@ -270,9 +270,9 @@ final class MemoryService implements Service {
   }
 
   @Override
-  public CompletableFuture<Long> declare(String dataset, Tags tags) {
+  public CompletableFuture<Long> declare(String dataset, Tags tags, long retentionMillis) {
     declared.put(dataset, tags(dataset).grownTo(tags.list()));
-    return create(dataset);
+    return create(dataset, retentionMillis);
   }
 
   @Override

@@ -7,6 +7,8 @@ import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
 import io.gridfold.input.BadInputException;
+import io.gridfold.input.TagsJson;
+import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -126,12 +128,16 @@ public final class RestoreCommand implements Callable<Integer> {
         requireTagsFit(plan, client);
         var missing = plan.toCreate(checked.retentions().keySet());
         persist(() -> client.request("POST", plan.notice, null));
-        missing.forEach((dataset, retention) -> create(client, dataset, retention));
+        plan.tags.forEach((dataset, tags) -> {
+          if (!missing.containsKey(dataset)) {
+            persist(() -> DeclaredTags.add(client, dataset, tags));
+          }
+        });
+        missing.forEach(
+            (dataset, retention) -> create(client, dataset, retention, plan.tags.get(dataset)));
         Listing made = list(client);
         made.requireSame(plan.datasets(), checked);
         requireRetentions(missing, made);
-        plan.tags.forEach(
-            (dataset, tags) -> persist(() -> DeclaredTags.add(client, dataset, tags)));
         var packer = new Packer(uploader, made::id);
         saved.onTargets(
             client, plan.datasets().stream().collect(Collectors.toMap(name -> name, made::id)));
@@ -162,10 +168,18 @@ public final class RestoreCommand implements Callable<Integer> {
     return plan;
   }
 
-  /** A dataset is born with its retention, since a merge after an interruption gives it none. */
-  private static void create(Gridfold client, String dataset, Retention retention) {
+  /**
+   * A dataset is born with its retention, since a merge after an interruption gives it none, and
+   * with its tags, since a feed may write to it at once.
+   */
+  private static void create(
+      Gridfold client, String dataset, Retention retention, @Nullable Tags tags) {
     String query = retention.isForever() ? "" : "?retention=" + retention.millis() + "ms";
-    persist(() -> client.request("PUT", Query.of(dataset).datasetPath() + query, null));
+    persist(() ->
+        tags == null
+            ? client.request("PUT", Query.of(dataset).datasetPath() + query, null)
+            : client.request(
+                "PUT", Query.of(dataset).path("tags") + query, TagsJson.write(tags).toString()));
   }
 
   /** Setting a retention now could drop the readings of a feed that made the dataset first. */

@@ -10,6 +10,7 @@ import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.input.BackupWriter;
+import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -145,8 +146,41 @@ class InterruptedRestoreIT {
     }
   }
 
+  @Test
+  void aDatasetHasItsTagsAndRetentionAsSoonAsItExists() throws Exception {
+    Tags tags = Tags.parse("class:car,class:truck");
+    Path file = emptyBackup(tags);
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
+      var client = io.gridfold.client.Gridfold.at(List.of(cluster.url(0))).build();
+      proxy.createContext(
+          "/",
+          exchange -> {
+            if (Retention.ofAll(client).isEmpty()) {
+              relay(exchange, client, () -> {}, () -> {});
+            } else {
+              reply(exchange, 400, "{}");
+            }
+          });
+      proxy.start();
+
+      String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
+      String said = Gridfold.run("restore", file, "--url", url).err();
+      assertEquals(Map.of("city", new Retention(RETENTION_MILLIS)), Retention.ofAll(client), said);
+      assertEquals(tags, DeclaredTags.of(client, "city"));
+      long horizonMillis = Listing.of(client).horizons().get("city");
+      assertTrue(horizonMillis > System.currentTimeMillis() - 2 * RETENTION_MILLIS);
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
   private Path emptyBackup() throws IOException {
-    var dataset = new Service.DatasetInfo("city", RETENTION_MILLIS, 0);
+    return emptyBackup(Tags.NONE);
+  }
+
+  private Path emptyBackup(Tags tags) throws IOException {
+    var dataset = new Service.DatasetInfo("city", RETENTION_MILLIS, 0, tags);
     var writer = new BackupWriter(new Service.Catalog(9, List.of(dataset)));
     Path file = dir.resolve("city.backup");
     try (var out = Files.newOutputStream(file)) {
