@@ -100,9 +100,12 @@ public final class ClusterMap {
    * room.
    */
   public boolean outlivesAZone(Collection<NodeId> holders, StreamInfo stream) {
-    return !inThreeZones
-        || span(holders, NodeInfo::zone) > 1
-        || span(stream.replicas().stream().limit(2).toList(), NodeInfo::zone) < 2;
+    return !inThreeZones || !shareAZone(holders, stream.replicas().stream().limit(2).toList());
+  }
+
+  /** Whether, given three zones, some copies lie in one of them, though all would not. */
+  public boolean shareAZone(Collection<NodeId> some, Collection<NodeId> all) {
+    return inThreeZones && span(some, NodeInfo::zone) < 2 && span(all, NodeInfo::zone) > 1;
   }
 
   /** Whether one of two nodes can be expected to be sound while the other is at fault. */

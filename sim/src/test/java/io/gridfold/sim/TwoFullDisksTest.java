@@ -10,6 +10,7 @@ import io.gridfold.api.Refusal;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
+import io.gridfold.merge.MergeMessage;
 import io.gridfold.sim.check.Attempt;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.client.Rig;
@@ -100,6 +101,24 @@ class TwoFullDisksTest {
       scene.world.runFor(40 * MILLIS);
     }
     assertFalse(outcomes.contains(true));
+  }
+
+  @Test
+  void norIsAFillingBufferTrimmedOfWhatOnlyOneZoneHasSaved() {
+    Settings settings = SETTINGS.with("bufferBytes", 1L << 14);
+    scene = new Scene(Rig.start(new World(1), settings, 4, 4, machine -> zoneOf("abcc", machine)));
+    Member gateway = scene.nodes().getLast();
+    Member lagging = scene.nodes().get(1);
+    scene.nodes().getFirst().host().disk().fill(RESERVE_BYTES / 2);
+    scene.feed(gateway, 5 * SECONDS);
+    scene.swallow((to, message) ->
+        to.equals(lagging.host())
+            && (message instanceof MergeMessage.Slices
+                || message instanceof TileMessage.FileBytes));
+    scene.feed(gateway, 15 * SECONDS);
+    assertTrue(scene.status().tiles().getFirst().healthy().contains(lagging.name()));
+    scene.nodes().getFirst().host().disk().makeRoom();
+    scene.finish();
   }
 
   private static String zoneOf(String zones, String machine) {
