@@ -95,6 +95,13 @@ final class Draft {
         tile.id(), new Tile(tile.shape(), tile.stage(), tile.bornAt(), cut, replicas, incoming));
   }
 
+  /** Makes it a tile that began empty at an earlier cut. */
+  void beginAgain(Tile tile, long bornAt) {
+    tiles.put(
+        tile.id(),
+        new Tile(tile.shape(), Tile.Stage.FIRST, bornAt, cut, tile.replicas(), List.of()));
+  }
+
   void reshape(Tile tile, Tile.Stage stage, Box box) {
     Shape shape = tile.shape();
     tiles.put(

@@ -43,6 +43,7 @@ record LossAcceptance(Context context, LastHeartbeats heartbeats) {
         .forEach(part -> LOG.warn("accepting this loss at cut {}: {}", draft.cut, part.text()));
     Gaps gaps = draft.gaps;
     var stalled = new ArrayList<TileHold>();
+    var begunAgain = new HashSet<Integer>();
     var datasets = new HashSet<Integer>();
     for (Tile tile : losses.tiles()) {
       datasets.add(tile.shape().dataset());
@@ -50,6 +51,14 @@ record LossAcceptance(Context context, LastHeartbeats heartbeats) {
         stalled.add(hold);
         // This voids what its holders have said of their copies.
         draft.place(tile, tile.replicas(), tile.incoming());
+      } else if (losses.keepsBufferedWrites(tile)) {
+        long trim = draft.map.header().trimOf(tile.id());
+        stalled.add(
+            new TileHold(
+                tile.id(), Math.max(trim, tile.bornAt()), TileHold.Cause.GONE, 0, tile.bornAt()));
+        begunAgain.add(tile.id());
+        // Every copy that may come back is later than this, and so cannot pass for the empty one.
+        draft.beginAgain(tile, tile.bornAt() - 1);
       } else {
         draft.removedTiles.add(tile.id());
         draft.addLayer(
@@ -72,6 +81,7 @@ record LossAcceptance(Context context, LastHeartbeats heartbeats) {
                     : hold)
             .toList();
     var accepted = new ArrayList<>(gaps.accepted());
+    accepted.replaceAll(earlier -> earlier.without(begunAgain));
     accepted.add(
         new Gaps.Acceptance(
             draft.cut, gaps.missing(), stalled, draft.map.has(Feature.ORDERED_ACCEPTANCES)));

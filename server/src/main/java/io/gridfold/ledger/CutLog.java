@@ -176,6 +176,11 @@ public final class CutLog {
       trimmedTouch.set(tile, TileCuts.NONE);
     }
     Change.Header header = change.header();
+    header.gaps().accepted().stream()
+        .filter(acceptance -> acceptance.cut() == change.cut())
+        .flatMap(acceptance -> acceptance.tiles().stream())
+        .filter(hold -> hold.cause() == TileHold.Cause.GONE)
+        .forEach(hold -> trimmedTouch.set(hold.tile(), 0));
     int from =
         header.gaps().holds().equals(before.gaps().holds())
             ? cuts.size() - after(before.trim()).size()
@@ -192,7 +197,7 @@ public final class CutLog {
       forEachTile(
           cut,
           tile -> {
-            if (cut.number <= header.trimOf(tile)) {
+            if (cut.number <= header.trimOf(tile) && !header.gaps().beginsAfter(tile, cut.number)) {
               newest.put(
                   tile, Math.max(newest.get(tile), header.gaps().countsAt(tile, cut.number)));
             }

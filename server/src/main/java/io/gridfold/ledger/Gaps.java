@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ public record Gaps(
    * stall count at that one cut. So a copy that stands at a cut in between was made before the
    * acceptance, and may have the lost rows.
    *
+   * @param tiles one that is {@link TileHold.Cause#GONE} begins empty, and does without every chunk
+   *     up to its trim point as well
    * @param inOrder whether the earlier of those chunks' cuts still decides a reading's tags. If
    *     not, the lowest tags of all win, as they did before {@link Feature#ORDERED_ACCEPTANCES}
    */
@@ -37,6 +40,14 @@ public record Gaps(
       @JsonProperty("chunks") List<ChunkRun> chunks,
       @JsonProperty("tiles") List<TileHold> tiles,
       @JsonProperty("inOrder") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inOrder) {
+
+    public Acceptance without(Set<Integer> some) {
+      return new Acceptance(
+          cut,
+          chunks,
+          tiles.stream().filter(hold -> !some.contains(hold.tile())).toList(),
+          inOrder);
+    }
 
     private boolean covers(int tile, long earlierCut) {
       return earlierCut < cut
@@ -77,6 +88,18 @@ public record Gaps(
     return at;
   }
 
+  /** Whether the tile had no copy, and has begun again with the cuts after this one. */
+  boolean beginsAfter(int tile, long cut) {
+    for (Acceptance acceptance : accepted) {
+      if (find(acceptance.tiles, tile) instanceof TileHold hold
+          && hold.cause() == TileHold.Cause.GONE
+          && cut <= hold.trim()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether a tile does without a chunk of this cut. */
   public boolean forgoes(int tile, long cut, ChunkKey key) {
     long at = cut;
@@ -88,7 +111,7 @@ public record Gaps(
         at = acceptance.cut;
       }
     }
-    return false;
+    return beginsAfter(tile, cut);
   }
 
   public boolean hasAcceptedAfter(int tile, long cut) {

@@ -24,6 +24,13 @@ public record Losses(LedgerView view) {
         .toList();
   }
 
+  /** Whether a tile that has no copy would go on with writes that the buffer still has. */
+  public boolean keepsBufferedWrites(Tile tile) {
+    return view.map().has(Feature.ORDERED_ACCEPTANCES)
+        && view.cuts().lastTouch(tile.id())
+            > Math.max(tile.bornAt(), view.map().header().trimOf(tile.id()));
+  }
+
   /** The nodes that are not up, and hold those tiles or may have a missing chunk. */
   public List<NodeInfo> absentNodes() {
     Stream<NodeId> ofChunks =
@@ -118,7 +125,11 @@ public record Losses(LedgerView view) {
                 toMillis == null ? "on" : "to " + Instant.ofEpochMilli(toMillis));
     String text =
         writes == null
-            ? "All readings " + where + "."
+            ? "All readings "
+                + where
+                + (keepsBufferedWrites(tiles.getFirst())
+                    ? ", except those that the intake buffer still has."
+                    : ".")
             : "%s readings %s, that were acknowledged between %s and %s (cuts %d to %d)."
                 .formatted(
                     writes.firstMs() == 0 ? "Some" : "Up to " + writes.readings(),

@@ -13,6 +13,8 @@ import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.Losses;
 import io.gridfold.merge.MergeMessage;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import io.gridfold.sim.client.Client;
@@ -101,9 +103,7 @@ final class LastCopyTest {
     startFive(Scene.oneTile());
     scene.awaitTrim();
     stop(third);
-    third.host().disk().paths().stream()
-        .filter(path -> path.matches("tiles/.*/.*"))
-        .forEach(third.host().disk()::loseFile);
+    loseTiles(third);
     swapTwoForTheThird();
     for (int i = 0; i < 20; i++) {
       third.host().crash();
@@ -111,6 +111,32 @@ final class LastCopyTest {
     }
     assertEquals(List.of(), cutsWithNoLoss);
     accept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWholeTilesLossSparesTheWritesInTheBuffer(boolean oldCopiesReturnAtOnce) {
+    startFive(Scene.oneTile());
+    scene.awaitTrim();
+    List.of(first, second, third).forEach(this::stop);
+    loseTiles(third);
+    scene.rig.cluster().release(third);
+    Rows later = scene.dataset.newBatch(scene.newReadings(49)).rows();
+    scene.world.runFor(8 * SECONDS);
+    call(node -> node.write("d", later));
+    scene.world.runFor(20 * SECONDS);
+    long id = call(Service::loss).id();
+    call(node -> Client.naming(node).acceptLoss(id));
+    scene.world.runFor(oldCopiesReturnAtOnce ? 0 : 10 * SECONDS);
+    returnBoth();
+    scene.rig.health().await();
+    scene.awaitTrim();
+    scene.rig.audit().checkHealed();
+    for (Member node : scene.nodes()) {
+      var answer = await(node.service().orElseThrow().aggregate("d", List.of(Buckets.of(Box.ALL))));
+      assertEquals(later.size(), answer.totals().getFirst().count(0));
+    }
+    scene.rig.health().await(() -> ledger.map().gaps().accepted().isEmpty(), "its record stays");
   }
 
   @ParameterizedTest
@@ -229,6 +255,11 @@ final class LastCopyTest {
     scene.rig.cluster().release(third);
     scene.rig.health().await(() -> !new Losses(ledger).tiles().isEmpty(), "no loss shows");
     cutsWithNoLoss.clear();
+  }
+
+  private static void loseTiles(Member node) {
+    SimDisk disk = node.host().disk();
+    disk.paths().stream().filter(path -> path.matches("tiles/.*/.*")).forEach(disk::loseFile);
   }
 
   private void returnBoth() {
