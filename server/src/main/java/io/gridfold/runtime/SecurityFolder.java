@@ -20,8 +20,15 @@ public record SecurityFolder(Path path) {
     return new Certificates.Pem(read(AUTHORITY), read(CERTIFICATE), read(KEY));
   }
 
+  /** A line's limits come last, so one that a copy has cut short would give its token more. */
   public List<String> tokenLines() throws IOException {
-    return read(TOKENS).lines().toList();
+    String text = read(TOKENS);
+    if (!text.isEmpty() && !text.endsWith("\n") && !text.endsWith("\r")) {
+      throw new IOException(
+          path.resolve(TOKENS)
+              + " ends amid a line, so it may be cut short; copy it again, or end its last line");
+    }
+    return text.lines().toList();
   }
 
   private String read(String name) throws IOException {
