@@ -119,6 +119,12 @@ public interface Service extends Changes {
    */
   Instant latestNow();
 
+  /**
+   * Call it once a query has its answer. It throws a {@link Refusal} if that has shown the {@link
+   * #now} of so long ago to be behind, as it is after the machine was frozen.
+   */
+  default void confirmNow(long ageNanos) {}
+
   /** The last cut that ran an admin command, as far as this node knows. */
   long adminCut();
 

@@ -65,7 +65,7 @@ final class AggregateQuery {
   }
 
   static AggregateQuery parse(Exchange exchange, Service service, Parameters parameters) {
-    long nowMillis = parameters.nowMillis(service);
+    long nowMillis = parameters.nowMillis(exchange, service);
     var format =
         AggregateFormat.named(parameters.oneOf("format", "json", "csv", "geojson", "prometheus"));
     if (format == AggregateFormat.PROMETHEUS

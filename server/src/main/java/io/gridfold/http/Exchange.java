@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.api.Service;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -65,6 +66,7 @@ final class Exchange {
   private @Nullable Consumer<HttpContent> body;
   private @Nullable CompletableFuture<?> awaited;
   private @Nullable Runnable cleanUp;
+  private @Nullable Runnable confirmNow;
   private @Nullable Supplier<@Nullable CompletableFuture<?>> refusalCheck;
   private @Nullable LongConsumer timer;
   private HttpError.@Nullable Code error;
@@ -102,6 +104,13 @@ final class Exchange {
     connection.leaseHead(lease);
   }
 
+  /** The time for a query. Each later step, until the reply begins, confirms it. */
+  long nowMillis(Service service) {
+    long readAtNanos = System.nanoTime();
+    confirmNow = () -> service.confirmNow(System.nanoTime() - readAtNanos);
+    return service.now().toEpochMilli();
+  }
+
   /** Collects the body and passes it on. */
   void readBody(Consumer<HttpContent> collector) {
     body = collector;
@@ -124,7 +133,12 @@ final class Exchange {
           } else if (failure != null) {
             fail(failure);
           } else {
-            attempt(() -> next.accept(result));
+            attempt(() -> {
+              if (confirmNow != null && !replied) {
+                confirmNow.run();
+              }
+              next.accept(result);
+            });
           }
           return this;
         },

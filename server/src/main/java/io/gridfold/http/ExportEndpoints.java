@@ -52,7 +52,7 @@ record ExportEndpoints(Service service) {
     String dataset = parameters.dataset();
     Scope scope = Scope.parse(exchange, service, parameters);
     List<Box> boxes =
-        scope.area().boxes(TimeRange.parse(parameters, parameters.nowMillis(service)));
+        scope.area().boxes(TimeRange.parse(parameters, parameters.nowMillis(exchange, service)));
     Scan scan = Scan.of(scope.selection()).ofSensor(sensor(parameters));
     exchange.permit.claim(scope, 1);
     scope.lease(exchange.lease);

@@ -21,7 +21,7 @@ record GridQuery(
   private static final int TOTALS_BYTES_A_CELL = 128;
 
   static GridQuery parse(Exchange exchange, Service service, Parameters parameters) {
-    long nowMillis = parameters.nowMillis(service);
+    long nowMillis = parameters.nowMillis(exchange, service);
     var query =
         new GridQuery(
             parameters.dataset(),

@@ -73,8 +73,8 @@ record Parameters(String name, Map<String, String> values) {
   }
 
   /** The time by which to read {@code from} and {@code to}. Absolute ones need no agreed time. */
-  long nowMillis(Service service) {
-    return (isRelativeToNow() ? service.now() : service.latestNow()).toEpochMilli();
+  long nowMillis(Exchange exchange, Service service) {
+    return isRelativeToNow() ? exchange.nowMillis(service) : 0;
   }
 
   String require(String key) {

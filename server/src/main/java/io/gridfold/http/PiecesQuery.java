@@ -43,14 +43,14 @@ record PiecesQuery(
   private static final int PACKED_BYTES_A_CELL = 32;
   private static final int JSON_BYTES_A_CELL = 110;
 
-  static PiecesQuery parse(Parameters parameters, Service service) {
+  static PiecesQuery parse(Exchange exchange, Service service, Parameters parameters) {
     String dataset = parameters.dataset();
     List<Piece> pieces = pieces(level(parameters.require("level")), parameters.require("pieces"));
     Selection values = Scope.values(parameters);
     boolean packed = parameters.oneOf("format", "json", "packed").equals("packed");
     if (!(parameters.get("window") instanceof String window)) {
       boolean moving = parameters.isRelativeToNow();
-      TimeRange range = TimeRange.parse(parameters, parameters.nowMillis(service));
+      TimeRange range = TimeRange.parse(parameters, parameters.nowMillis(exchange, service));
       return new PiecesQuery(dataset, pieces, values, range, moving ? 0 : 1, packed);
     }
     if (parameters.get("from") != null || parameters.get("to") != null) {
@@ -60,7 +60,7 @@ record PiecesQuery(
         Math.ceilDiv(
             QueryTimes.span("window", window, QueryTimes.zone(parameters)).millis(), STEPS);
     long phase = step * (pieces.getFirst().level() % PHASES) / PHASES;
-    long nowMillis = service.now().toEpochMilli();
+    long nowMillis = exchange.nowMillis(service);
     long until = nowMillis - Math.floorMod(nowMillis - phase, step) + step;
     long from = until - (STEPS + 1) * step;
     if (from < 0) {

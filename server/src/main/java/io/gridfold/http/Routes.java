@@ -46,7 +46,7 @@ final class Routes {
     Route.Endpoint pieces =
         (exchange, parameters) -> {
           exchange.timeWith(shared.meters.piecesNanos);
-          PiecesQuery.parse(parameters, service).serve(exchange, service);
+          PiecesQuery.parse(exchange, service, parameters).serve(exchange, service);
         };
     Route.Endpoint write = (e, p) -> writes.serve(e, WriteRequest.of(e, service, p));
     return List.of(

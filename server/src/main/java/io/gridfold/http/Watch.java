@@ -102,6 +102,7 @@ final class Watch {
     }
     // One that joins later may have seen a newer cut than this query gets.
     List<Exchange> audience = List.copyOf(streams);
+    long startNanos = System.nanoTime();
     AggregateQuery query;
     try {
       scope = scope.current();
@@ -124,6 +125,7 @@ final class Watch {
         .thenApplyAsync(
             answered -> {
               permit.searched(answered.answer());
+              service.confirmNow(System.nanoTime() - startNanos);
               return answered;
             },
             key.loop())

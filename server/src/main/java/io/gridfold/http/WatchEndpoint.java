@@ -55,7 +55,7 @@ final class WatchEndpoint {
 
   private void start(Exchange exchange, Watch.Key key) {
     exchange.onEnd(() -> leave(key, exchange));
-    AggregateQuery query = key.queryAt(key.scope(), service.now().toEpochMilli());
+    AggregateQuery query = key.queryAt(key.scope(), exchange.nowMillis(service));
     query.claim(exchange);
     exchange.leaseHead();
     shared.watches.admit(exchange);

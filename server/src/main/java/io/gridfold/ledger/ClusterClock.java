@@ -6,11 +6,12 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LedgerMessage.AskClock;
 import io.gridfold.ledger.LedgerMessage.TellClock;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * voters agree. Voters ask each other, and any other node asks its parent. A time is kept as its
  * distance from this node's monotonic clock, so a jump of the node's own changes no answer. Where
  * the voters' clocks have no majority, and they have kept no time or different ones, it knows only
- * bounds. Owned by the main loop, but any thread may read the time.
+ * bounds. A clock that has lost the time has no say. A node that a round shows to be behind tells
+ * no time until it has asked again. Owned by the main loop, but any thread may read the time.
  */
-public final class ClusterClock {
+public final class ClusterClock implements RoundTime {
   /** Well above what a reply's delay can add. */
   private static final long OFF_MILLIS = 2_000;
 
@@ -35,8 +37,8 @@ public final class ClusterClock {
   private final Relays relays;
   private final ClockCorrection correction;
 
-  /** The offsets of a voter's clock, and of the time that it has kept. */
-  private record Heard(long own, @Nullable Long agreed) {}
+  /** The offsets of a voter's clock, and of the time that it has {@link #kept}. */
+  private record Heard(long own, long kept) {}
 
   /** The earliest and the latest of the voters' clocks, as times or as offsets. */
   public record Dispute(long earliest, long latest) {
@@ -45,8 +47,11 @@ public final class ClusterClock {
     }
   }
 
-  /** From the other voters. A silent one's is still good. */
+  /** From the other voters. A silent one's is still good, unless this node has stood still. */
   private final Map<NodeId, Heard> heard = new HashMap<>();
+
+  /** A reply to an earlier question may have waited through a freeze. */
+  private long heardSinceNanos;
 
   private long askedAtNanos;
   private long ownOffsetWhenAsked;
@@ -54,11 +59,22 @@ public final class ClusterClock {
   private volatile @Nullable Long agreedOffset;
   private volatile @Nullable Dispute dispute;
   private volatile boolean known;
+  private boolean started;
+
+  /** The offset of the latest time that the newest round has told. */
+  private volatile @Nullable Long toldOffset;
+
+  private long toldRound;
+
+  /** When it last turned out that its time had been behind. */
+  private volatile long behindAtNanos;
 
   public ClusterClock(Context context, Relays relays) {
     this.context = context;
     this.relays = relays;
     correction = new ClockCorrection(context.env());
+    behindAtNanos = context.nowNanos();
+    heardSinceNanos = context.nowNanos();
   }
 
   /** Whether a clock has lost the time, as that of a machine without a battery has at its start. */
@@ -67,7 +83,11 @@ public final class ClusterClock {
   }
 
   public void start() {
-    correction.load(() -> context.loop().every(TICK_NANOS, this::tick));
+    context.freshness().carry(this);
+    correction.load(() -> {
+      started = true;
+      context.loop().every(TICK_NANOS, this::tick);
+    });
   }
 
   /** Whether it has heard the time since its start, or has asked for it in vain. */
@@ -83,7 +103,51 @@ public final class ClusterClock {
           "no majority of the ledger's members have clocks that agree, so 'now' is unknown;"
               + " set their clocks right, or ask with absolute times");
     }
+    if (isBehind()) {
+      throw wasBehind();
+    }
     return Instant.ofEpochMilli(millis());
+  }
+
+  /** After a query's round, throws a {@link Refusal} if a {@link #now} of that age was behind. */
+  public void confirm(long ageNanos) {
+    if (context.nowNanos() - behindAtNanos <= ageNanos) {
+      throw wasBehind();
+    }
+  }
+
+  private static Refusal wasBehind() {
+    return new Refusal(
+        Refusal.Reason.UNAVAILABLE,
+        "this node's time was behind the other members' clocks, as after a freeze; try again");
+  }
+
+  private boolean isBehind() {
+    return toldOffset instanceof Long told
+        && agreedOffset instanceof Long agreed
+        && told - agreed > OFF_MILLIS;
+  }
+
+  /** A relay passes on what it was told, since it may have been frozen with its leaves. */
+  @Override
+  public @Nullable Long toTell(boolean asRelay) {
+    Long offset = asRelay && (agreedOffset == null || isBehind()) ? toldOffset : agreedOffset;
+    return offset == null ? null : offset + runningMillis();
+  }
+
+  @Override
+  public void onTold(long round, long millis) {
+    boolean wasBehind = isBehind();
+    long offset = millis - runningMillis();
+    toldOffset =
+        round == toldRound && toldOffset instanceof Long told ? Math.max(told, offset) : offset;
+    toldRound = round;
+    if (isBehind() && !wasBehind) {
+      behindAtNanos = context.nowNanos();
+      heardSinceNanos = behindAtNanos;
+      heard.clear();
+      ask();
+    }
   }
 
   /** The time, or in a dispute the earliest that it may be. */
@@ -104,101 +168,133 @@ public final class ClusterClock {
     return Math.abs(agreedMillis - ownMillis) > OFF_MILLIS ? agreedMillis : ownMillis;
   }
 
+  /** One that has agreed on no time tells the one that it has kept, as a disputed one. */
   public void onAsk(NodeId from, AskClock ask) {
+    if (!started) {
+      return;
+    }
+    if (isVoter() && agreedOffset == null) {
+      agree();
+    }
+    Long kept = voters().contains(from) && dispute != null ? Long.valueOf(kept()) : agreedOffset;
     context.send(
         from,
         new TellClock(
             ask.askedAtNanos(),
             context.env().wallClock().millis(),
-            agreedOffset == null ? null : millis(),
-            known && dispute instanceof Dispute apart ? apart.plus(runningMillis()) : null));
+            kept == null ? null : kept + runningMillis(),
+            (known || kept != null) && dispute instanceof Dispute apart
+                ? apart.plus(runningMillis())
+                : null));
   }
 
   public void onTell(NodeId from, TellClock tell) {
     long tookNanos = context.nowNanos() - tell.askedAtNanos();
-    if (tookNanos < 0 || tookNanos > ASK_NANOS) {
+    if (tookNanos < 0 || tookNanos > ASK_NANOS || tell.askedAtNanos() - heardSinceNanos < 0) {
       return;
     }
     Long theirs = tell.agreedMillis() instanceof Long millis ? millis - runningMillis() : null;
     if (isVoter()) {
-      heard.put(from, new Heard(tell.ownMillis() - runningMillis(), theirs));
-      agree(theirs);
+      long own = tell.ownMillis() - runningMillis();
+      heard.put(from, new Heard(own, theirs == null ? own : theirs));
+      agree();
     } else if (tell.dispute() instanceof Dispute apart) {
       dispute = apart.plus(-runningMillis());
     } else if (theirs != null) {
-      agreedOffset = theirs;
-      dispute = null;
+      adopt(theirs);
     }
-    known |= agreedOffset != null;
   }
 
   /** It asks at once when its own clock jumps, since all may have, as after a suspend. */
   private void tick() {
     boolean jumped = Math.abs(ownOffset() - ownOffsetWhenAsked) > OFF_MILLIS;
-    if (!jumped && agreedOffset != null && context.nowNanos() - askedAtNanos < ASK_NANOS) {
-      return;
+    if (jumped
+        || agreedOffset == null
+        || dispute != null
+        || isBehind()
+        || context.nowNanos() - askedAtNanos >= ASK_NANOS) {
+      if (agreedOffset instanceof Long agreed && dispute == null) {
+        correction.save(isNear(agreed, ownOffset()) ? 0 : agreed - ownOffset());
+      }
+      ask();
+      asksInTouch = context.freshness().isInTouch() ? asksInTouch + 1 : 0;
+      known |= asksInTouch > ASKS_IN_VAIN;
     }
+  }
+
+  private void ask() {
     askedAtNanos = context.nowNanos();
     ownOffsetWhenAsked = ownOffset();
-    if (agreedOffset instanceof Long agreed) {
-      correction.save(isNear(agreed, ownOffsetWhenAsked) ? 0 : agreed - ownOffsetWhenAsked);
-    }
     var ask = new AskClock(askedAtNanos);
     if (isVoter()) {
       voters().stream()
           .filter(voter -> !voter.equals(context.self()))
           .forEach(voter -> context.send(voter, ask));
-      agree(null);
+      agree();
     } else if (!voters().isEmpty() && relays.parent() instanceof NodeId parent) {
       context.send(parent, ask);
     }
-    asksInTouch = context.freshness().isInTouch() ? asksInTouch + 1 : 0;
-    known |= agreedOffset != null || asksInTouch > ASKS_IN_VAIN;
   }
 
   /**
-   * Takes the time on which most voters' clocks agree. Failing that, it keeps the one that was
-   * agreed before, here or by another voter, unless all their clocks speak against it.
+   * Takes the time on which most voters' clocks agree. Failing that, it takes the one that they
+   * have kept, if some clock shows it.
    */
-  private void agree(@Nullable Long othersOffset) {
+  private void agree() {
     heard.keySet().retainAll(voters());
-    long[] clocks =
-        LongStream.concat(heard.values().stream().mapToLong(Heard::own), LongStream.of(ownOffset()))
-            .sorted()
-            .toArray();
-    long middle = clocks[clocks.length / 2];
-    Long before = agreedOffset == null ? othersOffset : agreedOffset;
-    before = before == null ? recalledOffset(clocks) : before;
-    if (near(middle, clocks) >= Voters.majority(voters().size())) {
-      agreedOffset = middle;
-      dispute = null;
+    var all = new ArrayList<>(List.of(new Heard(ownOffset(), kept())));
+    all.addAll(heard.values());
+    long[] clocks = all.stream().mapToLong(Heard::own).filter(this::isSet).sorted().toArray();
+    if (clocks.length == 0) {
+      dispute = new Dispute(ownOffset(), ownOffset());
+    } else if (ofMost(clocks) instanceof Long most) {
+      adopt(most);
+    } else if (keptByAll(all) instanceof Long kept && near(kept, clocks) > 0) {
+      adopt(kept);
     } else {
-      boolean refuted =
-          clocks.length == voters().size() && before != null && near(before, clocks) == 0;
-      agreedOffset = refuted ? null : before;
-      dispute =
-          agreedOffset instanceof Long kept && allKept(kept)
-              ? null
-              : new Dispute(clocks[0], clocks[clocks.length - 1]);
+      dispute = new Dispute(clocks[0], clocks[clocks.length - 1]);
     }
   }
 
-  /** A clock that drifts or stands still takes the time that its machine has kept with it. */
-  private boolean allKept(long offset) {
-    return heard.values().stream()
-        .allMatch(other -> other.agreed == null || isNear(other.agreed, offset));
-  }
-
-  /** The time on which most voters agree, once this node allows for what it knows of its clock. */
-  private @Nullable Long recalledOffset(long[] clocks) {
-    boolean unset = isUnset(context.env().wallClock().millis());
-    return Arrays.stream(clocks)
-        .filter(other -> !isNear(other, ownOffset()))
-        .filter(other -> unset || isNear(other, ownOffset() + correction.millis()))
-        .filter(other -> near(other, clocks) + 1 >= Voters.majority(voters().size()))
-        .boxed()
+  /** Of an even number of clocks, either middle one may be among the most. */
+  private @Nullable Long ofMost(long[] clocks) {
+    return Stream.of(clocks[clocks.length / 2], clocks[(clocks.length - 1) / 2])
+        .filter(middle -> near(middle, clocks) >= Voters.majority(voters().size()))
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * Null if any two have kept different times, as a clock that drifts or stands still takes its
+   * machine's with it. Those that have none may make up a majority only once every voter is heard.
+   */
+  private @Nullable Long keptByAll(List<Heard> all) {
+    long[] times = all.stream().mapToLong(Heard::kept).filter(this::isSet).toArray();
+    int needed = all.size() == voters().size() ? 1 : Voters.majority(voters().size());
+    return times.length >= needed && near(times[0], times) == times.length
+        ? Long.valueOf(times[0])
+        : null;
+  }
+
+  /** The time that it last agreed on, or else its clock as corrected before its start. */
+  private long kept() {
+    if (agreedOffset instanceof Long agreed) {
+      return agreed;
+    }
+    return isSet(ownOffset()) ? ownOffset() + correction.millis() : ownOffset();
+  }
+
+  private void adopt(long offset) {
+    if (agreedOffset instanceof Long before && offset - before > OFF_MILLIS) {
+      behindAtNanos = context.nowNanos();
+    }
+    agreedOffset = offset;
+    dispute = null;
+    known = true;
+  }
+
+  private boolean isSet(long offset) {
+    return !isUnset(offset + runningMillis());
   }
 
   private static long near(long offset, long[] clocks) {

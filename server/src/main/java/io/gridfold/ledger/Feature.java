@@ -22,6 +22,9 @@ public enum Feature {
 
   /** A replica may say that a read has failed on a fault in the program. */
   FAILED_READS(2),
+
+  /** The replies of a fresh-cut round say what time it is. */
+  TIMED_ROUNDS(2),
   /** The ledger keeps the address of a founder that was once alone, and the voters call it. */
   CALLED_FOUNDERS(2),
   /** The leader runs a command that drops readings only soon after the cut that it names. */

@@ -9,6 +9,7 @@ import io.gridfold.env.QueryLoops;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LedgerMessage.AskCut;
 import io.gridfold.ledger.LedgerMessage.TellCut;
+import io.gridfold.ledger.LedgerMessage.TimedCut;
 import io.gridfold.peer.Peers;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -54,6 +55,7 @@ public final class Freshness {
   private ArrayDeque<Waiter> waiting = new ArrayDeque<>();
   private ArrayDeque<Waiter> served = new ArrayDeque<>();
   private @Nullable Round round;
+  private @Nullable RoundTime time;
   private @Nullable NodeId quickest;
   private boolean viaRelay;
   private int attempts;
@@ -166,7 +168,7 @@ public final class Freshness {
                 true,
                 () -> {},
                 cut ->
-                    peers.send(
+                    tell(
                         from,
                         new TellCut(
                             ask.round(),
@@ -176,7 +178,7 @@ public final class Freshness {
                             !leaderWatch.isLed(),
                             view.chain().writerOf(cut))));
           } else {
-            peers.send(
+            tell(
                 from,
                 new TellCut(
                     ask.round(),
@@ -187,6 +189,23 @@ public final class Freshness {
                     view.chain().writerOf(view.cut())));
           }
         });
+  }
+
+  void carry(RoundTime clock) {
+    time = clock;
+  }
+
+  private void tell(NodeId to, TellCut tell) {
+    Long millis =
+        time != null && view.map().has(Feature.TIMED_ROUNDS) ? time.toTell(tell.relay()) : null;
+    peers.send(to, millis == null ? tell : new TimedCut(tell, millis));
+  }
+
+  public void onTimedTell(NodeId from, TimedCut timed) {
+    if (time != null && round != null && round.id == timed.tell().round()) {
+      time.onTold(round.id, timed.millis());
+    }
+    onTell(from, timed.tell());
   }
 
   public void onTell(NodeId from, TellCut tell) {

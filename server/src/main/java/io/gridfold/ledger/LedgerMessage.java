@@ -46,6 +46,9 @@ public sealed interface LedgerMessage extends Message {
       long round, long cut, boolean relay, boolean early, boolean leaderless, long writer)
       implements LedgerMessage {}
 
+  /** A {@link TellCut} with the sender's time, for the receiver's {@link RoundTime}. */
+  record TimedCut(TellCut tell, long millis) implements LedgerMessage {}
+
   /** A node that ends no round asks a voter whether both have the same fork of the ledger. */
   record AskChain(long clusterId, Chain.Link end) implements LedgerMessage {}
 

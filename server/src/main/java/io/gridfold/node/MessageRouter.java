@@ -46,6 +46,11 @@ record MessageRouter(
           context.freshness().onTell(from, tell);
         }
       }
+      case LedgerMessage.TimedCut timed -> {
+        if (registered) {
+          context.freshness().onTimedTell(from, timed);
+        }
+      }
       case LedgerMessage.Entries entries -> {
         context.feed().onEntries(from, entries);
         revival.onEntries(from);

@@ -140,7 +140,18 @@ final class NodeService implements Service {
 
   @Override
   public Instant latestNow() {
-    return clock().latest();
+    Instant latest = clock().latest();
+    if (ClusterClock.isUnset(latest.toEpochMilli())) {
+      throw new Refusal(
+          Refusal.Reason.UNAVAILABLE,
+          "the clocks of all members in reach show a year before 2025; set them right");
+    }
+    return latest;
+  }
+
+  @Override
+  public void confirmNow(long ageNanos) {
+    clock().confirm(ageNanos);
   }
 
   private ClusterClock clock() {

@@ -62,6 +62,7 @@ final class MemoryService implements Service {
   volatile String clusterId = "00c0ffee00c0ffee";
   volatile InstantSource clock = InstantSource.system();
   volatile boolean clocksDisagree;
+  volatile boolean wasFrozen;
   volatile long adminCut;
   volatile Sending lastSending;
   volatile long tokensDigest;
@@ -94,6 +95,13 @@ final class MemoryService implements Service {
       throw new Refusal(Refusal.Reason.NOT_FOUND, "no dataset " + dataset);
     }
     return readings.get(dataset);
+  }
+
+  @Override
+  public void confirmNow(long ageNanos) {
+    if (wasFrozen) {
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, "its time was behind");
+    }
   }
 
   @Override

@@ -124,6 +124,7 @@ class OutOfStepTest {
     scene.world.runFor(200 * MILLIS);
     scene.swallow((_, message) ->
         message instanceof LedgerMessage.TellCut
+            || message instanceof LedgerMessage.TimedCut
             || (message instanceof AdminCommand command
                 && command.kind() == AdminCommand.Kind.RETAIN));
     scene.world.runFor(SECONDS);

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.ledger.LedgerMessage.AskCut;
 import io.gridfold.ledger.LedgerMessage.TellCut;
+import io.gridfold.ledger.LedgerMessage.TimedCut;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
@@ -90,8 +91,10 @@ class SlowRoundsTest {
   private void slowDown(Member node, long nanos) {
     world
         .network()
-        .setDelay(
-            (_, to, message) -> to.equals(node.host()) && message instanceof TellCut ? nanos : 0);
+        .setDelay((_, to, message) ->
+            to.equals(node.host()) && (message instanceof TellCut || message instanceof TimedCut)
+                ? nanos
+                : 0);
     world
         .network()
         .setFilter((from, _, message) -> {

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.control.ControlMessage.Heartbeats;
 import io.gridfold.ledger.LedgerMessage.TellCut;
+import io.gridfold.ledger.LedgerMessage.TimedCut;
 import io.gridfold.sim.client.Client;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.Host;
@@ -88,7 +89,7 @@ final class TwoForksTest {
     live.world
         .network()
         .setWrapper((_, message) ->
-            message instanceof TellCut tell
+            (message instanceof TimedCut timed ? timed.tell() : message) instanceof TellCut tell
                 ? new TellCut(
                     tell.round(),
                     tell.cut(),

@@ -9,13 +9,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Refusal;
 import io.gridfold.intake.Flow;
 import io.gridfold.intake.IntakeMessage.Append;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -166,6 +171,91 @@ class WrongClockTest {
     drifting.subList(0, 2).forEach(member -> member.host().skewWallClock(0));
     scene.world.runFor(3 * SECONDS);
     assertAllShow(scene.rig, 0, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2", "3", "4", "5", "6"})
+  void twoClocksThatHaveLostTheTimeGoByTheRightOne(int seed) {
+    Rig rig = Rig.start(new World(seed), Settings.tiny(), 3, 3);
+    rig.health().await();
+    List<Member> all = List.copyOf(rig.cluster().members());
+    all.forEach(node -> node.host().losePower());
+    all.get(0).host().skewWallClock(-World.EPOCH_MILLIS);
+    all.get(1).host().skewWallClock(-World.EPOCH_MILLIS + 30_000L * (seed % 3));
+    assertTrue(rig.world().runUntil(() -> areReadyAndNeverWrong(rig, all), 30 * SECONDS));
+    rig.world().runFor(SECONDS);
+    assertAllShow(rig, 0, 3);
+  }
+
+  @Test
+  void aNodeThatKnowsNoSetClockCallsNoReadingEarly() {
+    Rig rig = start(Settings.tiny(), 1);
+    rig.anyNode().host().skewWallClock(-World.EPOCH_MILLIS);
+    rig.world().runFor(SECONDS);
+    var service = rig.anyNode().service().orElseThrow();
+    assertThrows(Refusal.class, service::now);
+    assertEquals(
+        Refusal.Reason.UNAVAILABLE, assertThrows(Refusal.class, service::latestNow).reason());
+  }
+
+  @Test
+  void oneOfAPairDoesNotTakeTheOthersWrongTimeWhenItRestarts() {
+    var scene = new Scene(start(Settings.tiny(), 3));
+    Rig rig = scene.rig;
+    rig.cluster().remove(rig.health().inLedger("member").getFirst());
+    rig.health().awaitPair(rig.world().nowNanos());
+    List<Member> pair = List.copyOf(rig.cluster().members());
+    freeze(rig, List.of(pair.getFirst()), true);
+    rig.world().runFor(3 * SECONDS);
+    pair.getLast().host().crash();
+    assertFalse(rig.world().runUntil(() -> areReadyAndNeverWrong(rig, pair), 20 * SECONDS));
+    assertServeWithoutATime(scene);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "3, false", "9, true", "9, false"})
+  void aMachineThatWasFrozenAnswersForNoOldNow(int nodes, boolean withItsWallClock) {
+    var scene = new Scene(start(Settings.tiny().with("fanOut", 3), nodes));
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    var frozen = new ArrayList<>(scene.rig.health().inLedger("none"));
+    frozen.add(scene.rig.health().inLedger("member").getFirst());
+    freeze(scene.rig, frozen, withItsWallClock);
+    var offMillis = new ArrayList<Long>();
+    for (int look = 0; look < 300; look++, scene.world.runFor(SECONDS / 100)) {
+      frozen.forEach(node -> askForNow(scene, node, offMillis::add));
+    }
+    assertFalse(offMillis.isEmpty());
+    assertEquals(List.of(), offMillis.stream().filter(off -> Math.abs(off) > 1_000).toList());
+    assertAllShow(scene.rig, 0, 1);
+  }
+
+  /** As a front end does. It says how far off the time was, for a query that is answered. */
+  private static void askForNow(Scene scene, Member node, LongConsumer answered) {
+    var service = node.service().orElseThrow();
+    long askedAtNanos = scene.world.nowNanos();
+    var _ =
+        CompletableFuture.completedFuture(service)
+            .thenApply(_ -> service.now().toEpochMilli() - scene.world.nowMillis())
+            .thenAcceptBoth(
+                service.aggregate(scene.dataset.name(), List.of(Buckets.of(Box.ALL))),
+                (offMillis, _) -> {
+                  service.confirmNow(scene.world.nowNanos() - askedAtNanos);
+                  answered.accept(offMillis);
+                });
+  }
+
+  private static void freeze(Rig rig, List<Member> nodes, boolean withWallClocks) {
+    nodes.forEach(node -> node.host().pause());
+    rig.world().runFor(4 * SECONDS);
+    for (Member node : nodes) {
+      node.host().hideFromMonotonicClock(4 * SECONDS);
+      node.host().skewWallClock(withWallClocks ? -4_000 : 0);
+      node.host().resume();
+    }
+  }
+
+  private static boolean areReadyAndNeverWrong(Rig rig, List<Member> nodes) {
+    return nodes.stream().filter(node -> isReadyAndNeverWrong(rig, node)).count() == nodes.size();
   }
 
   private static void assertServeWithoutATime(Scene scene) {
