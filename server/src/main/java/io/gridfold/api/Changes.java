@@ -32,6 +32,12 @@ public interface Changes {
   /** The same, with a retention from its first cut. One that exists keeps its own. */
   CompletableFuture<Long> declare(String dataset, Tags tags, long retentionMillis);
 
+  /**
+   * Comes before a write that names its quantity. A dataset keeps the first such name, and refuses
+   * any other as invalid. It is created if needed. Gives a cut at which the name suits it.
+   */
+  CompletableFuture<Long> claimQuantity(String dataset, String quantity);
+
   /** Creates an empty dataset unless there is one, and gives a cut at which it exists. */
   default CompletableFuture<Long> create(String dataset) {
     return create(dataset, 0);

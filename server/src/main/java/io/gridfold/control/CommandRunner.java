@@ -87,6 +87,7 @@ final class CommandRunner implements Policy {
                     command.retentionMillis(),
                     Objects.requireNonNull(clocks));
         case DECLARE -> declare(draft, command, clocks, placer);
+        case CLAIM_QUANTITY -> claimQuantity(draft, command, placer);
         case DELETE -> {
           int id = Objects.requireNonNull(dataset).id();
           draft.removedDatasets.add(id);
@@ -132,6 +133,15 @@ final class CommandRunner implements Policy {
     } else if (hasRoomForDataset(draft)) {
       create(draft, command, clocks, placer);
       draft.datasets.add(draft.datasets.removeLast().with(tags));
+    }
+  }
+
+  private static void claimQuantity(Draft draft, AdminCommand command, LayerPlacer placer) {
+    if (draft.map.dataset(command.name()) instanceof Dataset dataset) {
+      draft.datasets.add(dataset.measuring(command.tags()));
+    } else if (hasRoomForDataset(draft)) {
+      create(draft, command, null, placer);
+      draft.datasets.add(draft.datasets.removeLast().measuring(command.tags()));
     }
   }
 

@@ -1,7 +1,9 @@
 package io.gridfold.http;
 
 import io.gridfold.api.Service;
+import io.gridfold.input.InputFormat;
 import io.gridfold.input.Parsed;
+import io.gridfold.input.Quantity;
 import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -83,8 +85,22 @@ record WriteEndpoint(
         () -> BodyParser.join(batches),
         parsed -> {
           exchange.permit.claim(parsed.rows());
-          targets.ifSuited(exchange, write, () -> store(exchange, write, parsed));
+          targets.ifSuited(exchange, write, () -> claimQuantity(exchange, write, parsed));
         });
+  }
+
+  private void claimQuantity(Exchange exchange, WriteRequest write, Parsed parsed) {
+    String quantity =
+        write.format() == InputFormat.LINE
+            ? parsed.quantity()
+            : Quantity.in(exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, ""));
+    if (quantity.equals(Quantity.UNNAMED)) {
+      store(exchange, write, parsed);
+    } else {
+      exchange.await(
+          AdminCutHeader.changesFor(exchange, service).claimQuantity(write.dataset(), quantity),
+          _ -> store(exchange, write, parsed));
+    }
   }
 
   /** All its rows may have been skipped for names that were declared a moment ago. */

@@ -2,7 +2,7 @@ package io.gridfold.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.URLEncoder;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,8 +17,9 @@ public final class Quantity {
   public static final String UNNAMED = "";
 
   private static final int MOST_CHARS = 128;
+  private static final Pattern ODD = Pattern.compile("[^\\w.-]");
   private static final Pattern PARAMETER =
-      Pattern.compile("; quantity=([\\w.*+%-]{1," + MOST_CHARS + "})(;|$)");
+      Pattern.compile("; quantity=([\\w.-]{1," + MOST_CHARS + "})(;|$)");
 
   private Quantity() {}
 
@@ -37,10 +38,10 @@ public final class Quantity {
     if (measurement.equalsIgnoreCase(options.dataset)) {
       return options.dataset;
     }
-    String name = URLEncoder.encode(measurement, UTF_8);
-    return name.length() <= MOST_CHARS
-        ? name
-        : name.substring(0, MOST_CHARS / 2) + UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
+    String name = measurement.toLowerCase(Locale.ROOT);
+    String plain =
+        ODD.matcher(name.substring(0, Math.min(name.length(), MOST_CHARS / 2))).replaceAll("_");
+    return plain.equals(name) ? name : plain + "-" + UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
   }
 
   private static boolean isChosen(InputOptions options) {

@@ -64,7 +64,21 @@ final class TagReader {
         return Tag.NULL;
       }
     }
-    return listed.length == 0 ? angle(text, from, until) : BAD;
+    return listed.length == 0
+        ? angle(text, from, until)
+        : truth(listed, new String(text, from, until - from));
+  }
+
+  /** Spreadsheets and data frames each save a boolean in their own letter case. */
+  private static int truth(char[][] listed, String text) {
+    if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
+      for (int at = 0; at < listed.length; at++) {
+        if (text.equalsIgnoreCase(new String(listed[at]))) {
+          return 1 + at;
+        }
+      }
+    }
+    return BAD;
   }
 
   private int angle(char[] text, int from, int until) {

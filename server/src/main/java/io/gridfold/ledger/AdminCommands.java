@@ -9,6 +9,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
+import io.gridfold.reading.MixedQuantities;
 import io.gridfold.reading.Tags;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -90,6 +91,7 @@ public final class AdminCommands {
     return switch (command.kind()) {
       case CREATE -> creationObstacle(command, map);
       case DECLARE -> declarationObstacle(command, map);
+      case CLAIM_QUANTITY -> quantityObstacle(command, map);
       case RETAIN, DELETE ->
           map.dataset(command.name()) == null ? Refusals.noDataset(command.name()) : null;
       case DRAIN, CANCEL_DRAIN -> drainObstacle(command, map);
@@ -112,6 +114,14 @@ public final class AdminCommands {
       return new Refusal(Reason.INVALID, String.valueOf(e.getMessage()));
     }
     return creationObstacle(command, map);
+  }
+
+  private static @Nullable Refusal quantityObstacle(AdminCommand command, ClusterMap map) {
+    return map.dataset(command.name()) instanceof Dataset dataset
+            && !dataset.quantity().isEmpty()
+            && !dataset.quantity().equals(command.tags())
+        ? new Refusal(Reason.INVALID, MixedQuantities.fault(dataset.quantity(), command.tags()))
+        : creationObstacle(command, map);
   }
 
   private static @Nullable Refusal drainObstacle(AdminCommand command, ClusterMap map) {
@@ -288,7 +298,7 @@ public final class AdminCommands {
           retentionMillis > 0
               && map.dataset(command.name()) instanceof Dataset dataset
               && (dataset.retentionMillis() == 0 || retentionMillis < dataset.retentionMillis());
-      case CREATE, DECLARE, DRAIN, CANCEL_DRAIN -> false;
+      case CREATE, DECLARE, CLAIM_QUANTITY, DRAIN, CANCEL_DRAIN -> false;
     };
   }
 
@@ -311,6 +321,40 @@ public final class AdminCommands {
             succeed(done);
           }
         });
+  }
+
+  /** See {@link Changes#claimQuantity}. Nothing is kept or refused until every node is upgraded. */
+  public void claimQuantity(
+      String name, String quantity, Sending sending, CompletableFuture<Long> done) {
+    // Only a deletion ends a claim, and that outdates the write.
+    if (hasQuantity(name, quantity)) {
+      done.complete(context.view().cut());
+      return;
+    }
+    whenFresh(
+        done,
+        () -> {
+          long cut = context.view().cut();
+          if (hasQuantity(name, quantity) || !context.map().has(Feature.QUANTITIES)) {
+            done.complete(cut);
+          } else {
+            var claim =
+                new AdminCommand(
+                    AdminCommand.Kind.CLAIM_QUANTITY, name, 0, quantity, List.of(), cut);
+            start(prepare(claim, sending, false, 0, done));
+          }
+        });
+  }
+
+  private boolean hasQuantity(String name, String quantity) {
+    return context.map().dataset(name) instanceof Dataset dataset
+        && dataset.quantity().equals(quantity);
+  }
+
+  /** Such a command undoes no other, so it may be sent until it shows. */
+  private static boolean onlyFillsIn(AdminCommand command) {
+    return command.kind() == AdminCommand.Kind.CREATE
+        || command.kind() == AdminCommand.Kind.CLAIM_QUANTITY;
   }
 
   private void whenFresh(CompletableFuture<Long> done, Runnable then) {
@@ -358,11 +402,11 @@ public final class AdminCommands {
   }
 
   /**
-   * Only the creation of a missing dataset is sent again past a change to it. Any other command
-   * ends at that entry, which may well be its own.
+   * Only a creation or a claim is sent again past a change to its dataset. Any other command ends
+   * at that entry, which may well be its own.
    */
   private boolean refuseIfOutdated(Pending one) {
-    return one.command.kind() == AdminCommand.Kind.CREATE
+    return onlyFillsIn(one.command)
         && !isShown(one)
         && isOutdatedWrite(one.command.name(), one.writerSaw)
         && one.done.completeExceptionally(outdated(one.writerSaw));
@@ -374,7 +418,7 @@ public final class AdminCommands {
       return false;
     }
     Change change = context.view().change();
-    boolean creates = one.command.kind() == AdminCommand.Kind.CREATE;
+    boolean creates = onlyFillsIn(one.command);
     if (creates && lacksItsRetention(one)) {
       // Setting it now could drop the readings of a client that made the dataset first.
       one.done.completeExceptionally(
@@ -428,7 +472,7 @@ public final class AdminCommands {
   private static boolean concerns(Change change, Pending one) {
     String name = one.command.name();
     return switch (one.command.kind()) {
-      case CREATE, RETAIN, DECLARE, DELETE ->
+      case CREATE, RETAIN, DECLARE, CLAIM_QUANTITY, DELETE ->
           change.removedDatasets().contains(one.datasetId)
               || change.datasets().stream().anyMatch(dataset -> dataset.name().equals(name));
       case DRAIN, CANCEL_DRAIN ->
@@ -447,6 +491,7 @@ public final class AdminCommands {
           dataset != null
               && Set.copyOf(Tags.parse(dataset.tags()).list())
                   .equals(Set.copyOf(Tags.parse(one.command.tags()).list()));
+      case CLAIM_QUANTITY -> hasQuantity(one.command.name(), one.command.tags());
       case DELETE -> dataset == null;
       case ACCEPT_LOSS -> new Losses(context.view()).tiles().isEmpty();
       case DRAIN, CANCEL_DRAIN ->

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param horizonMillis earlier readings do not count
  * @param drops what stays dropped although the horizon has since fallen below it
  * @param tags as {@link Tags#text} gives them
+ * @param quantity what its first line of line protocol measured, or empty
  */
 public record Dataset(
     @JsonProperty("id") int id,
@@ -33,7 +34,11 @@ public record Dataset(
     @JsonProperty("tags")
         @JsonInclude(JsonInclude.Include.NON_EMPTY)
         @JsonSetter(nulls = Nulls.AS_EMPTY)
-        String tags) {
+        String tags,
+    @JsonProperty("quantity")
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        String quantity) {
   public static final int MAX_COUNT = 1_000;
   public static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,63}");
 
@@ -47,11 +52,15 @@ public record Dataset(
       @JsonProperty("nextStream") int nextStream) {}
 
   public Dataset(int id, String name, long retentionMillis, long horizonMillis) {
-    this(id, name, retentionMillis, horizonMillis, List.of(), "");
+    this(id, name, retentionMillis, horizonMillis, List.of(), "", "");
   }
 
   public Dataset with(Tags newTags) {
-    return new Dataset(id, name, retentionMillis, horizonMillis, drops, newTags.text());
+    return new Dataset(id, name, retentionMillis, horizonMillis, drops, newTags.text(), quantity);
+  }
+
+  public Dataset measuring(String newQuantity) {
+    return new Dataset(id, name, retentionMillis, horizonMillis, drops, tags, newQuantity);
   }
 
   public Dataset raised(long newRetentionMillis, long newHorizonMillis) {
@@ -61,7 +70,8 @@ public record Dataset(
         newRetentionMillis,
         newHorizonMillis,
         drops.stream().filter(drop -> drop.horizonMillis > newHorizonMillis).toList(),
-        tags);
+        tags,
+        quantity);
   }
 
   public Dataset lowered(long newRetentionMillis, long newHorizonMillis, Change.NextIds next) {
@@ -72,7 +82,8 @@ public record Dataset(
         newRetentionMillis,
         newHorizonMillis,
         Stream.concat(drops.stream(), Stream.of(drop)).toList(),
-        tags);
+        tags,
+        quantity);
   }
 
   /** The earliest time that counts in a tile's files. */

@@ -30,7 +30,10 @@ public enum Feature {
   /** The leader runs a command that drops readings only soon after the cut that it names. */
   EXPIRING_COMMANDS(2),
   /** A node that is out of touch says in its greeting which folders its ledger knows. */
-  VOTERS_FOLDERS(2);
+  VOTERS_FOLDERS(2),
+
+  /** A dataset keeps the quantity of its first line of line protocol. */
+  QUANTITIES(2);
 
   /** The highest level that this release understands. */
   public static final int LEVEL = 2;

@@ -69,7 +69,7 @@ public sealed interface LeaderMessage extends Message {
    * that cut.
    *
    * @param name of the dataset or the node, or the id of the loss
-   * @param tags for a declaration, the text of those wanted
+   * @param tags for a declaration, the text of those wanted; for a claim, the quantity
    * @param places for a creation, where some of the first rows lie
    */
   record AdminCommand(
@@ -91,7 +91,8 @@ public sealed interface LeaderMessage extends Message {
       DELETE,
       DRAIN,
       CANCEL_DRAIN,
-      ACCEPT_LOSS
+      ACCEPT_LOSS,
+      CLAIM_QUANTITY
     }
 
     AdminCommand after(long cut) {

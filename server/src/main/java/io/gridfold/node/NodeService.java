@@ -129,6 +129,11 @@ final class NodeService implements Service {
   }
 
   @Override
+  public CompletableFuture<Long> claimQuantity(String dataset, String quantity) {
+    return unconditional.claimQuantity(dataset, quantity);
+  }
+
+  @Override
   public Tags tags(String dataset) {
     return running instanceof RunningNode node ? node.roles.commands.tags(dataset) : Tags.NONE;
   }
@@ -334,6 +339,12 @@ final class NodeService implements Service {
       return command(
           new AdminCommand(
               AdminCommand.Kind.DECLARE, dataset, retentionMillis, tags.text(), List.of(), 0));
+    }
+
+    @Override
+    public CompletableFuture<Long> claimQuantity(String dataset, String quantity) {
+      return onLoop(
+          (node, done) -> node.roles.commands.claimQuantity(dataset, quantity, sending, done));
     }
 
     @Override

@@ -284,6 +284,11 @@ final class MemoryService implements Service {
   }
 
   @Override
+  public CompletableFuture<Long> claimQuantity(String dataset, String quantity) {
+    return CompletableFuture.completedFuture(0L);
+  }
+
+  @Override
   public CompletableFuture<Catalog> datasets() {
     return answer(this::catalog);
   }

@@ -35,7 +35,7 @@ class QuantityTest {
 
   @Test
   void aBadLineSettlesNothing() {
-    String text = line("coolant", "value").replace("lat=1", "lat=91") + line("cars", "value");
+    String text = line("coolant", "value").replace("lat=1", "lat=91") + line("Cars", "value");
     assertEquals("cars", parse(text, "on_error=skip").quantity());
   }
 

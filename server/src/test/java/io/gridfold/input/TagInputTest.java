@@ -117,6 +117,7 @@ class TagInputTest {
     String line = "cars,sensor=a lat=1,lon=2,value=3,on=%s 1799136000250000000\n";
     Map.of(
             object.repeat(2).formatted(true, false), InputFormat.NDJSON,
+            object.repeat(2).formatted("\"TRUE\"", "\"False\""), InputFormat.NDJSON,
             line.repeat(2).formatted(true, false), InputFormat.LINE,
             line.repeat(2).formatted("t", "FALSE"), InputFormat.LINE,
             line.repeat(2).formatted("True", "F"), InputFormat.LINE)

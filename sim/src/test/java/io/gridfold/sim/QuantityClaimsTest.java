@@ -1,0 +1,70 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.SECONDS;
+import static io.gridfold.sim.client.Client.naming;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.Refusal;
+import io.gridfold.api.Service;
+import io.gridfold.reading.Tags;
+import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.World;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A dataset takes one quantity, through whichever nodes its writes come. */
+class QuantityClaimsTest {
+  private final World world = new World(1);
+  private final Rig rig = Rig.start(world, Settings.standard(256 << 20), 3, 3);
+  private Service one;
+  private Service other;
+
+  @BeforeEach
+  void start() {
+    rig.health().await();
+    world.runFor(10 * SECONDS);
+    one = rig.health().inLedger("member").getFirst().service().orElseThrow();
+    other = rig.health().inLedger("member").getLast().service().orElseThrow();
+  }
+
+  @Test
+  void ofTwoClaimsAtOnceOneWinsUnlessTheyAgree() {
+    var speed = one.claimQuantity("fleet", "speed");
+    var coolant = other.claimQuantity("fleet", "coolant");
+    boolean speedLost = await(speed).isCompletedExceptionally();
+    assertRefused(speedLost ? speed : coolant);
+    await(speedLost ? coolant : speed).join();
+    await(
+            CompletableFuture.allOf(
+                one.claimQuantity("air", "ozone"), other.claimQuantity("air", "ozone")))
+        .join();
+  }
+
+  @Test
+  void aClaimLastsUntilItsDatasetIsDeleted() {
+    await(one.create("fleet")).join();
+    await(one.claimQuantity("fleet", "speed")).join();
+    await(one.declare("fleet", Tags.parse("heading"))).join();
+    await(naming(one).setRetention("fleet", 3_600_000)).join();
+    await(one.setRetention("fleet", 0)).join();
+    assertRefused(other.claimQuantity("fleet", "coolant"));
+    await(other.claimQuantity("fleet", "speed")).join();
+
+    await(naming(one).delete("fleet")).join();
+    await(other.claimQuantity("fleet", "coolant")).join();
+    assertRefused(one.claimQuantity("fleet", "speed"));
+  }
+
+  private void assertRefused(CompletableFuture<Long> claim) {
+    assertEquals(Refusal.Reason.INVALID, ((Refusal) await(claim).exceptionNow()).reason());
+  }
+
+  private <T> CompletableFuture<T> await(CompletableFuture<T> done) {
+    world.runUntil(done::isDone, 6 * SECONDS);
+    assertTrue(done.isDone());
+    return done;
+  }
+}
