@@ -11,8 +11,9 @@ it is unready and silent, and so is given up. The time is long because one sync 
 
 At first that held for members too. An independent test then stopped the writes of three nodes, and of a lone one, with syncs of tiles that took 50 s. Members are now judged only by their log, as before.
 
-**What is left.** An independent test of the core hung only the tiles' files of a member. It stays healthy with no warning, and another node's drain waits for it. No answer was wrong.
-Judging members like the others is the attempt that failed above, and a warning needs a new field in the heartbeat. `FailingNodeTest.aMemberWhoseTilesHangDoesNotLookWell` is expected to fail.
+**Members.** An independent test of the core hung only the tiles' files of a member. It stayed healthy with no warning, and another node's drain waited for it. No answer was wrong.
+Since 0.5.1 such a member adds a warning to its heartbeat. It falls silent once, for another ten times `down`, the other members have been up with no such warning, and three other machines have run.
+Letting slow members leave one by one was tried first, and left too few nodes ready. `FailingNodeTest.aMemberWhoseTilesHangDoesNotLookWell` and the leader's case of `norDoesItHoldUpAnothersDrain` fail on 0.5.0.
 
 **Cost.** Each call to the disk enters and leaves a concurrent set.
 
