@@ -56,6 +56,7 @@ final class ImportReader {
   private final ArrayDeque<Long> headers = new ArrayDeque<>();
 
   private long followedRows;
+  private @Nullable JoinedExports joined;
 
   ImportReader(BufferedInputStream content, boolean piped, Settings settings) throws IOException {
     this.piped = piped;
@@ -98,10 +99,11 @@ final class ImportReader {
     var whole =
         new WholeInput(in, piped, sealed || settings.options.unread(exportedTags).isEmpty());
     var check = new ExportSeal.Check(settings.options.tags());
+    joined = sealed && format != InputFormat.CSV ? new JoinedExports(whole) : null;
     Input.streamForSeal(
         format,
         sealed ? settings.options.forStoredReadings() : settings.options,
-        whole,
+        joined == null ? whole : joined,
         stored ? () -> StoredReadings.CLOCK_MILLIS : System::currentTimeMillis,
         Uploader.BATCH_ROWS,
         batch -> {
@@ -147,6 +149,11 @@ final class ImportReader {
    */
   private boolean endsUnproven(ExportSeal.Reader seal) {
     return seal.endsByCount() || (seal.endsByName() && !exportedTags.isEmpty());
+  }
+
+  /** The tags of all exports that have been read so far. Joined CSV must repeat its header. */
+  List<String> tagsSoFar() {
+    return joined == null ? List.of() : joined.tags();
   }
 
   private void follow(ExportSeal.Reader seal, Rows rows) {

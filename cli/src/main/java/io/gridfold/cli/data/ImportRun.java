@@ -166,6 +166,7 @@ final class ImportRun {
       reader.read(
           batch -> {
             tally.add(reader.format, batch);
+            tags.checkJoined(reader);
             requireOneQuantity(batch.quantity());
             if (piped) {
               tags.checkPiped(batch);

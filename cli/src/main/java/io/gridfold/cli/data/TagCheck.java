@@ -88,6 +88,11 @@ final class TagCheck {
             + String.join(", ", unread));
   }
 
+  /** For each batch, since an export with further tags may follow the first. */
+  void checkJoined(ImportReader reader) {
+    refuse(unread(reader.tagsSoFar()));
+  }
+
   /** A pipe cannot be read twice, so its first rows must have the keys. */
   void checkPiped(Parsed batch) {
     named.see(batch);

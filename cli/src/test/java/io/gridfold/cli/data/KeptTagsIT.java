@@ -75,6 +75,19 @@ class KeptTagsIT {
     trucks.assertMissing("other");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "ndjson", "table"})
+  void soIsOneThatFollowsAnExportWithNoTags(String format) throws Exception {
+    cluster.write(0, "bare", Samples.csv(0, 50));
+    String both =
+        run("export", "bare", "--format", format).succeeded()
+            + run("export", "roads", "--format", format).succeeded();
+    assertFails(
+        format.equals("csv") ? "header" : "class, heading",
+        Gridfold.run(command(cluster.url(0), "import", "joined", "-"), both));
+    trucks.assertMissing("joined");
+  }
+
   @Test
   void anOrdinaryFileMayHaveUnusedColumns() throws Exception {
     run("import", "unused", Files.writeString(dir.resolve("unused.csv"), Trucks.csv(100)))
