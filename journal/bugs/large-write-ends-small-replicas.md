@@ -20,3 +20,6 @@ and refuses one that the smallest cannot hold with 413. Keeping the limits in th
 **Tests.** `LargeWritesTest`, `SpillTest`, `BacklogTest`.
 
 An independent test found that a small node still set the limit after it had been drained and stopped. One that has left, or is given up, no longer does.
+
+A review found that a small node which was down, and had never answered a gateway, set no limit there. The memory that it registered with now does, which the ledger has had since 0.5.0.
+The test is `LargeWritesTest.aSmallNodeSetsTheLimitEvenIfItWentDownBeforeItWasAsked`.

@@ -2,6 +2,7 @@ package io.gridfold.intake;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.env.HeapShare;
+import io.gridfold.env.MemoryAccount;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage.AskWriteLimit;
@@ -11,7 +12,6 @@ import io.gridfold.ledger.NodeInfo;
 import io.gridfold.peer.Peers;
 import io.gridfold.reading.Rows;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Keeps a write within what the smallest node takes. It travels as one message, and any node may
  * have to hold that. The nodes are asked only when a large write comes, and one that does not
- * answer keeps the limit that it last gave. Owned by the main loop.
+ * answer keeps the limit that it last gave. If it has given none, the memory that it registered
+ * with decides. Owned by the main loop.
  */
 final class WriteLimits {
   /** Any node takes this much. */
@@ -32,8 +33,7 @@ final class WriteLimits {
   private final Context context;
   private final long ownBytes;
 
-  /** The limits of the nodes that are smaller than this one. */
-  private final Map<NodeId, Long> smaller = new LinkedHashMap<>();
+  private final Map<NodeId, Long> given = new LinkedHashMap<>();
 
   private final List<Runnable> waiting = new ArrayList<>();
   private long staleAtNanos;
@@ -78,7 +78,7 @@ final class WriteLimits {
             Peers.GiveUp.AT_TIMEOUT,
             limit -> {
               if (limit != null) {
-                smaller.compute(node, (_, _) -> limit.bytes() < ownBytes ? limit.bytes() : null);
+                given.put(node, limit.bytes());
               }
               if (--unanswered == 0) {
                 var due = List.copyOf(waiting);
@@ -94,12 +94,24 @@ final class WriteLimits {
         || (info.draining() && !info.isUp());
   }
 
+  private long limitOf(NodeInfo node) {
+    if (given.get(node.id()) instanceof Long bytes) {
+      return bytes;
+    }
+    return node.share() instanceof NodeInfo.MachineShare share
+        ? HeapShare.WRITE_QUEUES.of(new MemoryAccount(share.memoryMib()).memoryBytes())
+        : Long.MAX_VALUE;
+  }
+
   private void decide(Rows rows, CompletableFuture<?> done, Runnable write) {
-    smaller.keySet().removeIf(this::hasLeft);
+    given.keySet().removeIf(this::hasLeft);
     var least =
-        smaller.isEmpty()
-            ? null
-            : Collections.min(smaller.entrySet(), Map.Entry.comparingByValue());
+        context.map().nodes().stream()
+            .filter(node -> !hasLeft(node.id()))
+            .map(node -> Map.entry(node.id(), limitOf(node)))
+            .filter(limit -> limit.getValue() < ownBytes)
+            .min(Map.Entry.comparingByValue())
+            .orElse(null);
     if (least == null || rows.heapBytes() <= least.getValue()) {
       write.run();
       return;

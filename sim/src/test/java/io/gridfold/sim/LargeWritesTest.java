@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.env.HeapShare;
+import io.gridfold.ledger.NodeInfo.MachineShare;
 import io.gridfold.merge.MergeMessage.Slices;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.sim.check.Batch;
@@ -74,6 +75,26 @@ class LargeWritesTest {
     var again = gateway.service().orElseThrow().write("large", large);
     scene.world.runUntil(again::isDone, 5 * SECONDS);
     again.join();
+  }
+
+  @Test
+  void aSmallNodeSetsTheLimitEvenIfItWentDownBeforeItWasAsked() {
+    var scene =
+        new Scene(1, SETTINGS.with("memoryBytes", 256L << 20).with("giveUpNanos", 60 * SECONDS), 4);
+    Member small = scene.nodes().getFirst();
+    small.setShare(new MachineShare("0", 1, 512));
+    small.host().crash();
+    scene.world.runFor(SECONDS);
+    scene.rig.health().await(small::isReady, "it does not start");
+    small.host().pause();
+
+    var rows = new RowsBuilder(150_000);
+    while (rows.size() < 150_000) {
+      rows.add("x".repeat(64), scene.world.nowMillis(), 0, 0, rows.size());
+    }
+    var done = scene.nodes().getLast().service().orElseThrow().write("large", rows.build());
+    scene.world.runUntil(done::isDone, 5 * SECONDS);
+    assertEquals(Refusal.Reason.TOO_LARGE, ((Refusal) done.exceptionNow()).reason());
   }
 
   @Test
