@@ -12,7 +12,6 @@ import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -58,6 +57,10 @@ final class Brokers implements AutoCloseable {
           AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, Integer.toString(requestMillis));
     }
     return fitted;
+  }
+
+  IsolationLevel isolation() {
+    return isolation;
   }
 
   String clusterId() {
@@ -106,13 +109,16 @@ final class Brokers implements AutoCloseable {
   }
 
   /** Looks up offsets as the consumer would, so an open transaction may hide the latest. */
-  Map<TopicPartition, ListOffsetsResultInfo> find(
-      Collection<TopicPartition> partitions, OffsetSpec which) {
+  Map<TopicPartition, LogOffset> find(Collection<TopicPartition> partitions, OffsetSpec which) {
     return find(partitions, which, isolation);
   }
 
   Map<TopicPartition, Long> oldest(Collection<TopicPartition> partitions) {
-    return offsets(find(partitions, OffsetSpec.earliest()));
+    return offsets(oldestWithEpochs(partitions));
+  }
+
+  Map<TopicPartition, LogOffset> oldestWithEpochs(Collection<TopicPartition> partitions) {
+    return find(partitions, OffsetSpec.earliest());
   }
 
   /** How far the consumer can read now. */
@@ -122,7 +128,12 @@ final class Brokers implements AutoCloseable {
 
   /** Past the last record, also where an open transaction holds the consumer up. */
   Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions) {
-    return offsets(find(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED));
+    return offsets(endsWithEpochs(partitions));
+  }
+
+  /** The epochs are those of the leaders, which may not have written anything. */
+  Map<TopicPartition, LogOffset> endsWithEpochs(Collection<TopicPartition> partitions) {
+    return find(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
   }
 
   /** Whether the topic's policy is to compact, or this client may not ask. */
@@ -143,15 +154,18 @@ final class Brokers implements AutoCloseable {
     admin.close(Duration.ZERO);
   }
 
-  private Map<TopicPartition, ListOffsetsResultInfo> find(
+  private Map<TopicPartition, LogOffset> find(
       Collection<TopicPartition> partitions, OffsetSpec which, IsolationLevel level) {
     var questions = new HashMap<TopicPartition, OffsetSpec>();
     partitions.forEach(partition -> questions.put(partition, which));
-    return await(admin.listOffsets(questions, new ListOffsetsOptions(level)).all());
+    var found = new HashMap<TopicPartition, LogOffset>();
+    await(admin.listOffsets(questions, new ListOffsetsOptions(level)).all())
+        .forEach(
+            (partition, at) -> found.put(partition, new LogOffset(at.offset(), at.leaderEpoch())));
+    return found;
   }
 
-  private static Map<TopicPartition, Long> offsets(
-      Map<TopicPartition, ListOffsetsResultInfo> found) {
+  private static Map<TopicPartition, Long> offsets(Map<TopicPartition, LogOffset> found) {
     var offsets = new HashMap<TopicPartition, Long>();
     found.forEach((partition, info) -> offsets.put(partition, info.offset()));
     return offsets;

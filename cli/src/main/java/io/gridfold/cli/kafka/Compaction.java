@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Explains the offsets that a consumer is given no record for. Transactions leave such holes, but
@@ -18,34 +18,88 @@ final class Compaction {
   /**
    * What one fetch showed of a log.
    *
-   * @param transactional the first offset of each run of whole batches of transactions, and the one
+   * @param transactional the first offset of each run of markers and aborted batches, and the one
    *     past it
+   * @param epochs each leader epoch, by its first offset here
    */
   private record Stretch(
-      String topicId, long from, long until, NavigableMap<Long, Long> transactional) {
+      String topicId,
+      long from,
+      long until,
+      NavigableMap<Long, Long> transactional,
+      NavigableMap<Long, Integer> epochs) {
     boolean covers(String id, long offset) {
       return topicId.equals(id) && from <= offset && offset < until;
+    }
+
+    /** Whether it shows the log in which a consumer met this offset, as far as that offset. */
+    boolean leadsTo(LogOffset met) {
+      Map.Entry<Long, Integer> own = epochs.floorEntry(met.offset());
+      return met.epoch().map(epoch -> own != null && own.getValue().equals(epoch)).orElse(true);
     }
   }
 
   private final Logs logs;
   private final Gaps gaps;
-  private final GroupOffsets group;
   private final Map<TopicPartition, Stretch> last = new HashMap<>();
 
-  /** What was compacted before a group's first start was never its to read. */
-  Compaction(Logs logs, Gaps gaps, GroupOffsets group) {
+  Compaction(Logs logs, Gaps gaps) {
     this.logs = logs;
     this.gaps = gaps;
-    this.group = group;
   }
 
   /**
-   * Takes a range of offsets that had no record, which is nearly always empty. It may ask the
-   * brokers, and throw Kafka's exceptions.
+   * Explains the holes among the records of one poll, and gives the position after them. It may ask
+   * the brokers, and throw Kafka's exceptions.
    */
-  void passedOver(TopicPartition partition, String topicId, long from, long until) {
-    long at = from < until ? Math.max(from, group.owedFrom(partition, topicId)) : until;
+  Position follow(
+      TopicPartition partition,
+      Position from,
+      List<? extends ConsumerRecord<?, ?>> records,
+      LogOffset reached) {
+    LogOffset owedFrom = owedFrom(partition, from, reached);
+    long expected = owedFrom.offset();
+    for (ConsumerRecord<?, ?> record : records) {
+      if (expected < record.offset()) {
+        keepOnlyIfLeadsTo(partition, new LogOffset(record.offset(), record.leaderEpoch()));
+        explain(partition, from.topicId(), expected, record.offset());
+      }
+      expected = Math.max(expected, record.offset() + 1);
+    }
+    if (expected < reached.offset()) {
+      keepOnlyIfLeadsTo(partition, new LogOffset(reached.offset() - 1, reached.epoch()));
+      explain(partition, from.topicId(), expected, reached.offset());
+    }
+    return new Position(reached.offset(), reached.epoch(), from.topicId(), false, owedFrom);
+  }
+
+  /**
+   * What a later leader wrote is owed, even if the log was cut back and it took earlier offsets.
+   */
+  private LogOffset owedFrom(TopicPartition partition, Position from, LogOffset reached) {
+    LogOffset owed = from.owedFrom();
+    int epoch = owed.epoch().orElse(Integer.MAX_VALUE);
+    if (owed.offset() == from.offset() || reached.epoch().orElse(epoch) <= epoch) {
+      return owed;
+    }
+    long end = logs.endOfEpoch(partition, epoch).orElse(owed.offset());
+    if (end >= owed.offset()) {
+      return owed;
+    }
+    gaps.cutBack(partition);
+    return new LogOffset(Math.max(end, from.offset()), owed.epoch());
+  }
+
+  private void keepOnlyIfLeadsTo(TopicPartition partition, LogOffset met) {
+    if (last.get(partition) instanceof Stretch stretch
+        && !stretch.epochs.isEmpty()
+        && !stretch.leadsTo(met)) {
+      last.remove(partition);
+    }
+  }
+
+  private void explain(TopicPartition partition, String topicId, long from, long until) {
+    long at = from;
     while (at < until) {
       Stretch stretch = last.get(partition);
       if (stretch == null || !stretch.covers(topicId, at)) {
@@ -65,24 +119,24 @@ final class Compaction {
   }
 
   private Stretch fetch(TopicPartition partition, String topicId, long from, long holeUntil) {
-    Iterable<? extends RecordBatch> batches = logs.batches(partition, from);
-    if (!batches.iterator().hasNext()) {
+    List<Batch> batches = logs.batches(partition, from);
+    if (batches.isEmpty()) {
       return deleted(partition, topicId, from, holeUntil);
     }
     var transactional = new TreeMap<Long, Long>();
-    long until = holeUntil;
-    for (RecordBatch batch : batches) {
-      until = batch.nextOffset();
-      Integer records = batch.countOrNull();
-      boolean whole = records != null && records == until - batch.baseOffset();
-      if (batch.isControlBatch() || (batch.isTransactional() && whole)) {
+    var epochs = new TreeMap<Long, Integer>();
+    for (Batch batch : batches) {
+      if (epochs.isEmpty() || epochs.lastEntry().getValue() != batch.epoch()) {
+        epochs.put(batch.from(), batch.epoch());
+      }
+      if (batch.isHidden()) {
         Map.Entry<Long, Long> run = transactional.lastEntry();
         transactional.put(
-            run != null && run.getValue() == batch.baseOffset() ? run.getKey() : batch.baseOffset(),
-            until);
+            run != null && run.getValue() == batch.from() ? run.getKey() : batch.from(),
+            batch.until());
       }
     }
-    return new Stretch(topicId, from, until, transactional);
+    return new Stretch(topicId, from, batches.getLast().until(), transactional, epochs);
   }
 
   /**
@@ -95,6 +149,7 @@ final class Compaction {
     if (oldest > from && !logs.brokers().mayCompact(partition.topic())) {
       transactional.put(from, oldest);
     }
-    return new Stretch(topicId, from, oldest > from ? oldest : holeUntil, transactional);
+    return new Stretch(
+        topicId, from, oldest > from ? oldest : holeUntil, transactional, new TreeMap<>());
   }
 }

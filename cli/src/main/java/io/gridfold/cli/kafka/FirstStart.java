@@ -6,6 +6,7 @@ import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -32,11 +33,12 @@ record FirstStart(String setting) {
    *
    * @param ids all partitions of such topics
    */
-  Map<TopicPartition, Position> choose(
-      Brokers brokers, Group group, Map<TopicPartition, String> ids) throws IOException {
+  Map<TopicPartition, Position> choose(Logs logs, Group group, Map<TopicPartition, String> ids)
+      throws IOException {
+    Brokers brokers = logs.brokers();
     var starts = new HashMap<TopicPartition, Position>();
     brokers
-        .oldest(ids.keySet())
+        .oldestWithEpochs(ids.keySet())
         .forEach((partition, oldest) ->
             starts.put(partition, Position.start(oldest, ids.getOrDefault(partition, ""))));
     if (starts.isEmpty() || setting.equals("earliest")) {
@@ -52,7 +54,7 @@ record FirstStart(String setting) {
           (_, oldest) -> {
             Position left = Group.position(offset);
             return left.isIn(oldest.topicId())
-                ? new Position(left.offset(), left.epoch(), oldest.topicId(), true)
+                ? oldest.at(new LogOffset(left.offset(), left.epoch()))
                 : oldest;
           });
     });
@@ -67,11 +69,11 @@ record FirstStart(String setting) {
       since.values().removeIf(info -> info.offset() < 0);
       found.putAll(since);
     }
+    // Kafka gives these the epoch of a later record, or of a leader that may never write one.
     found.forEach((partition, at) ->
-        starts.put(
-            partition,
-            new Position(at.offset(), at.leaderEpoch(), ids.getOrDefault(partition, ""), true)));
-    return starts;
+        starts.computeIfPresent(
+            partition, (_, oldest) -> oldest.at(new LogOffset(at.offset(), Optional.empty()))));
+    return logs.withEpochs(starts);
   }
 
   private static Duration age(String setting) {

@@ -38,7 +38,14 @@ final class Gaps {
   }
 
   synchronized void cutBack(TopicPartition partition) {
-    add("Kafka lost the end of partition " + partition + ", with any unread records there");
+    lostEnd(partition, "");
+  }
+
+  /** A replica that was built from a compacted log looks like one that lost its end. */
+  synchronized void cutBackOrRebuilt(TopicPartition partition) {
+    lostEnd(
+        partition,
+        ", unless it only moved to another broker after compaction took the last records that were read");
   }
 
   /** Comes before each commit, since no later run can see a gap that a commit has passed. */
@@ -63,6 +70,11 @@ final class Gaps {
     return "Kafka had deleted up to "
         + Progress.count(deleted, "record")
         + " before they were read";
+  }
+
+  private void lostEnd(TopicPartition partition, String doubt) {
+    countedUntil.keySet().removeIf(log -> log.partition.equals(partition));
+    add("Kafka lost the end of partition " + partition + ", with any unread records there" + doubt);
   }
 
   private void add(String gap) {

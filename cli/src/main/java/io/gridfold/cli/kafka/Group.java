@@ -22,11 +22,12 @@ record Group(String name, String dataset, Optional<String> cluster) {
 
   /**
    * The topic comes first, since a member of 0.4.0 refuses a mark that only starts as its own. So
-   * does the dataset's id, for a member of 0.5.0.
+   * do the epoch of what is owed and the dataset's id, for a member of 0.5.0.
    */
   private static final Pattern MARK =
       Pattern.compile(
-          "(?:(start of )?topic (\\S+)(?: owed from (\\d{1,18}))? for )?(?:id (\\d+) of )?(.*)",
+          "(?:(?<start>start of )?topic (?<topic>\\S+)(?: owed from (?<owed>\\d{1,18}))? for )?"
+              + "(?:epoch (?<epoch>\\d{1,9}) and )?(?:id (?<id>\\d+) of )?(?<owner>.*)",
           Pattern.DOTALL);
 
   static Group byDefault(String dataset, Optional<String> cluster) {
@@ -44,35 +45,42 @@ record Group(String name, String dataset, Optional<String> cluster) {
     return cluster.map(id -> OWNER_START + dataset + " of cluster " + id).orElse("");
   }
 
-  /** See {@link GroupOffsets#owedFrom}, which is kept until the position has passed it. */
-  OffsetAndMetadata mark(Position position, long owedFrom, @Nullable String datasetId) {
+  /** It has {@link Position#owedFrom} until the position has reached that. */
+  OffsetAndMetadata mark(Position position, @Nullable String datasetId) {
     String topic = (position.isStart() ? "start of topic " : "topic ") + position.topicId();
-    String owed = owedFrom > position.offset() ? " owed from " + owedFrom : "";
+    LogOffset from = position.owedFrom();
+    String epoch = from.epoch().map(number -> "epoch " + number + " and ").orElse("");
+    String owed =
+        from.offset() > position.offset()
+            ? " owed from " + from.offset() + " for " + epoch
+            : " for ";
     String id = datasetId == null ? "" : "id " + datasetId + " of ";
-    return new OffsetAndMetadata(
-        position.offset(), position.epoch(), topic + owed + " for " + id + owner());
-  }
-
-  static long owedFrom(OffsetAndMetadata committed) {
-    String offset = parse(committed).group(3);
-    return offset == null ? 0 : Long.parseLong(offset);
+    return new OffsetAndMetadata(position.offset(), position.epoch(), topic + owed + id + owner());
   }
 
   /** Null if it was set by hand, or committed before 0.5.1 or before the dataset existed. */
   static @Nullable String datasetId(OffsetAndMetadata committed) {
-    return parse(committed).group(4);
+    return parse(committed).group("id");
   }
 
   static Position position(OffsetAndMetadata committed) {
     Matcher mark = parse(committed);
-    String topicId = mark.group(2) == null ? "" : mark.group(2);
+    String topicId = mark.group("topic") == null ? "" : mark.group("topic");
+    var owedFrom =
+        new LogOffset(
+            mark.group("owed") == null ? 0 : Long.parseLong(mark.group("owed")),
+            Optional.ofNullable(mark.group("epoch")).map(Integer::valueOf));
     return new Position(
-        committed.offset(), committed.leaderEpoch(), topicId, mark.group(1) != null);
+        committed.offset(),
+        committed.leaderEpoch(),
+        topicId,
+        mark.group("start") != null,
+        owedFrom);
   }
 
   void requireOwn(Collection<OffsetAndMetadata> committed, Target target) throws IOException {
     for (OffsetAndMetadata offset : committed) {
-      String found = parse(offset).group(5);
+      String found = parse(offset).group("owner");
       if (cluster.isPresent() && found.startsWith(OWNER_START) && !found.equals(owner())) {
         throw new IOException(
             ("the offsets of group %s belong to the %s, not to the %s, which would miss records."

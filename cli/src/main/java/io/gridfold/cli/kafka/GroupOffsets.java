@@ -39,8 +39,6 @@ final class GroupOffsets {
       Map<TopicPartition, String> ids,
       Map<TopicPartition, OffsetAndMetadata> found) {}
 
-  private record Log(TopicPartition partition, String topicId) {}
-
   private final Brokers brokers;
   private final Group group;
   private final OffsetNotes notes;
@@ -48,7 +46,6 @@ final class GroupOffsets {
   private final Set<TopicPartition> unmarked = new HashSet<>();
   private final Map<TopicPartition, Position> firstStarts = new HashMap<>();
   private final Map<TopicPartition, String> lastIds = new HashMap<>();
-  private final Map<Log, Long> owedFrom = new HashMap<>();
   private Map<TopicPartition, String> ids = Map.of();
   private Map<TopicPartition, Position> committed = Map.of();
   private boolean hasRead;
@@ -65,27 +62,15 @@ final class GroupOffsets {
   }
 
   /** Picks the starts of the topics that the group has never read. */
-  void open(FirstStart firstStart) throws IOException {
-    notes.all().forEach((partition, last) -> oweFrom(partition, last.topicId(), last.offset()));
+  void open(FirstStart firstStart, Logs logs) throws IOException {
     read(question().get());
     var fresh = new HashMap<>(ids);
     fresh.keySet().removeIf(partition -> notes.knows(partition.topic()));
-    firstStarts.putAll(firstStart.choose(brokers, group, fresh));
+    firstStarts.putAll(firstStart.choose(logs, group, fresh));
     brokers
-        .ends(fresh.keySet())
-        .forEach((partition, end) -> oweFrom(partition, fresh.getOrDefault(partition, ""), end));
-  }
-
-  /**
-   * The offset below which compaction takes nothing from the group: the partition's end at the
-   * group's first start, or how far the group once got.
-   */
-  long owedFrom(TopicPartition partition, String topicId) {
-    return owedFrom.getOrDefault(new Log(partition, topicId), 0L);
-  }
-
-  private void oweFrom(TopicPartition partition, String topicId, long offset) {
-    owedFrom.merge(new Log(partition, topicId), offset, Math::max);
+        .endsWithEpochs(fresh.keySet())
+        .forEach((partition, end) ->
+            firstStarts.computeIfPresent(partition, (_, start) -> start.owed(end)));
   }
 
   /** Asks again, also because two ingests for different clusters may start one group at once. */
@@ -166,10 +151,7 @@ final class GroupOffsets {
   boolean commit(Consumer<?, ?> consumer, Map<TopicPartition, Position> positions) {
     var marked = new HashMap<TopicPartition, OffsetAndMetadata>();
     positions.forEach((partition, position) ->
-        marked.put(
-            partition,
-            group.mark(
-                position, owedFrom(partition, position.topicId()), target.declaration().id())));
+        marked.put(partition, group.mark(position, target.declaration().id())));
     try {
       consumer.commitSync(marked, BROKER_TIMEOUT);
     } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
@@ -189,12 +171,11 @@ final class GroupOffsets {
     unmarked.clear();
     committed = new HashMap<>();
     found.forEach((partition, offset) -> {
-      Position position = Group.position(offset);
+      Position position = position(partition, offset);
       committed.put(partition, position);
       if (Group.datasetId(offset) == null) {
         unmarked.add(partition);
       }
-      oweFrom(partition, position.topicId(), Group.owedFrom(offset));
       String id = position.topicId().isEmpty() ? ids.get(partition) : position.topicId();
       if (id != null && !committedSinceAsked.contains(partition)) {
         note(partition, position.in(id));
@@ -202,6 +183,16 @@ final class GroupOffsets {
     });
     notes.forgetAllBut(ids.keySet());
     lastIds.putAll(ids);
+  }
+
+  /** An offset that was set by hand does not say how far the group once got, but the notes do. */
+  private Position position(TopicPartition partition, OffsetAndMetadata offset) {
+    Position position = Group.position(offset);
+    return notes
+        .last(partition)
+        .filter(last -> position.topicId().isEmpty() && last.topicId().equals(ids.get(partition)))
+        .map(last -> position.owed(last.owedFrom()))
+        .orElse(position);
   }
 
   private void note(TopicPartition partition, Position position) {

@@ -68,13 +68,14 @@ final class KafkaIngest {
       Progress.say("consumer group: " + group.name());
       var notes = new OffsetNotes(notesFolder, group, brokers.clusterId(), topics);
       var committed = new GroupOffsets(brokers, group, notes, target);
-      committed.open(firstStart);
       var logs = new Logs(brokers, calls);
-      var compaction = new Compaction(logs, gaps, committed);
+      committed.open(firstStart, logs);
+      var compaction = new Compaction(logs, gaps);
+      var starts = new Starts(notes, gaps, brokers::mayCompact);
       for (var consumer = first; ; consumer = consumer()) {
         try (var open = consumer) {
           End end = exitAtEnd ? new End(logs, committed) : null;
-          var offsets = new Offsets(open, logs, committed, new Starts(notes, gaps), compaction);
+          var offsets = new Offsets(open, logs, committed, starts, compaction);
           open.subscribe(topics, offsets);
           new Subscription(
                   committed,

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
@@ -20,8 +20,8 @@ import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
@@ -78,22 +78,89 @@ final class Logs {
    * Kafka's consumer looks only at that offset, so it reads on in a log that is long enough.
    */
   Map<TopicPartition, OffsetAndMetadata> parted(Map<TopicPartition, Position> positions) {
-    var read = new HashMap<>(positions);
-    // A start's epoch may be that of a leader which never wrote, and so be in no log.
-    read.values().removeIf(position -> position.isStart() || position.epoch().isEmpty());
-    return withLeaders(read.keySet(), known -> parted(read, known));
+    var epochs = new HashMap<TopicPartition, Integer>();
+    positions.forEach((partition, position) -> {
+      // Every log has the offset 0, and nothing before it.
+      if (position.offset() > 0) {
+        position.epoch().ifPresent(epoch -> epochs.put(partition, epoch));
+      }
+    });
+    var parted = new HashMap<TopicPartition, OffsetAndMetadata>();
+    endsOfEpochs(epochs)
+        .forEach((partition, end) -> {
+          Position position = Objects.requireNonNull(positions.get(partition));
+          boolean lacksEpoch = end.leaderEpoch() < position.epoch().orElseThrow();
+          // A start's epoch may be that of a leader which took over just there, and never wrote.
+          boolean neverWrote = position.isStart() && end.endOffset() == position.offset();
+          if (end.endOffset() < position.offset() || (lacksEpoch && !neverWrote)) {
+            parted.put(
+                partition, new OffsetAndMetadata(Math.min(end.endOffset(), position.offset())));
+          }
+        });
+    return parted;
   }
 
-  private Map<TopicPartition, OffsetAndMetadata> parted(
-      Map<TopicPartition, Position> read, Map<TopicPartition, Node> known) {
+  /**
+   * The same positions, tied to today's logs: one with no epoch, as if it was set by hand, gets
+   * that of the record before it. One that is out of range stays as it is.
+   */
+  Map<TopicPartition, Position> withEpochs(Map<TopicPartition, Position> positions) {
+    var bare = new HashMap<>(positions);
+    bare.values().removeIf(position -> position.offset() == 0 || position.epoch().isPresent());
+    if (bare.isEmpty()) {
+      return positions;
+    }
+    Map<TopicPartition, LogOffset> oldest = brokers.oldestWithEpochs(bare.keySet());
+    Map<TopicPartition, LogOffset> ends = brokers.endsWithEpochs(bare.keySet());
+    var all = new HashMap<>(positions);
+    bare.forEach((partition, position) -> {
+      LogOffset first = Objects.requireNonNull(oldest.get(partition));
+      LogOffset end = Objects.requireNonNull(ends.get(partition));
+      long offset = position.offset();
+      if (first.offset() <= offset
+          && offset <= end.offset()
+          && first.epoch().isPresent()
+          && end.epoch().isPresent()) {
+        int epoch = firstEpochToReach(partition, offset, first.epoch().get(), end.epoch().get());
+        all.put(partition, position.at(new LogOffset(offset, Optional.of(epoch))));
+      }
+    });
+    return all;
+  }
+
+  private int firstEpochToReach(TopicPartition partition, long offset, int first, int last) {
+    int low = first;
+    int high = last;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (endOfEpoch(partition, middle).orElse(-1) >= offset) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return high;
+  }
+
+  /** Where the records of later leaders begin, if the leader can tell. */
+  OptionalLong endOfEpoch(TopicPartition partition, int epoch) {
+    EpochEndOffset end = endsOfEpochs(Map.of(partition, epoch)).get(partition);
+    return end == null ? OptionalLong.empty() : OptionalLong.of(end.endOffset());
+  }
+
+  private Map<TopicPartition, EpochEndOffset> endsOfEpochs(Map<TopicPartition, Integer> epochs) {
+    return withLeaders(epochs.keySet(), known -> endsOfEpochs(epochs, known));
+  }
+
+  private Map<TopicPartition, EpochEndOffset> endsOfEpochs(
+      Map<TopicPartition, Integer> epochs, Map<TopicPartition, Node> known) {
     var questions = new HashMap<Node, OffsetForLeaderTopicCollection>();
-    read.forEach((partition, position) -> {
+    epochs.forEach((partition, epoch) -> {
       Node leader = Objects.requireNonNull(known.get(partition));
       var topics = questions.computeIfAbsent(leader, _ -> new OffsetForLeaderTopicCollection());
       if (topics.find(partition.topic()) == null) {
         topics.add(new OffsetForLeaderTopic().setTopic(partition.topic()));
       }
-      int epoch = position.epoch().orElseThrow();
       topics
           .find(partition.topic())
           .partitions()
@@ -102,13 +169,13 @@ final class Logs {
                   .setPartition(partition.partition())
                   .setLeaderEpoch(epoch));
     });
-    var parted = new HashMap<TopicPartition, OffsetAndMetadata>();
-    questions.forEach((leader, topics) -> parted.putAll(ask(leader, topics, read)));
-    return parted;
+    var ends = new HashMap<TopicPartition, EpochEndOffset>();
+    questions.forEach((leader, topics) -> ends.putAll(ask(leader, topics)));
+    return ends;
   }
 
-  private Map<TopicPartition, OffsetAndMetadata> ask(
-      Node leader, OffsetForLeaderTopicCollection topics, Map<TopicPartition, Position> read) {
+  private Map<TopicPartition, EpochEndOffset> ask(
+      Node leader, OffsetForLeaderTopicCollection topics) {
     OffsetsForLeaderEpochResponse reply;
     try {
       reply =
@@ -117,33 +184,27 @@ final class Logs {
     } catch (UnsupportedVersionException hasNoEpochs) {
       return Map.of();
     }
-    var parted = new HashMap<TopicPartition, OffsetAndMetadata>();
+    var ends = new HashMap<TopicPartition, EpochEndOffset>();
     for (var topic : reply.data().topics()) {
       for (var end : topic.partitions()) {
         Errors.forCode(end.errorCode()).maybeThrow();
-        var partition = new TopicPartition(topic.topic(), end.partition());
-        Position position = Objects.requireNonNull(read.get(partition));
         // A leader that knows no such epoch yet is outdated, or the consumer notices it too.
-        if (end.endOffset() >= 0
-            && (end.leaderEpoch() < position.epoch().orElseThrow()
-                || end.endOffset() < position.offset())) {
-          parted.put(
-              partition, new OffsetAndMetadata(Math.min(end.endOffset(), position.offset())));
+        if (end.endOffset() >= 0) {
+          ends.put(new TopicPartition(topic.topic(), end.partition()), end);
         }
       }
     }
-    return parted;
+    return ends;
   }
 
   /** Some batches, from the one at an offset or the next after it. None if that is out of range. */
-  Iterable<? extends RecordBatch> batches(TopicPartition partition, long offset) {
+  List<Batch> batches(TopicPartition partition, long offset) {
     return withLeaders(
         Set.of(partition),
         known -> batches(partition, offset, Objects.requireNonNull(known.get(partition))));
   }
 
-  private Iterable<? extends RecordBatch> batches(
-      TopicPartition partition, long offset, Node leader) {
+  private List<Batch> batches(TopicPartition partition, long offset, Node leader) {
     var wanted =
         new FetchRequest.PartitionData(
             Uuid.ZERO_UUID,
@@ -153,7 +214,7 @@ final class Logs {
             Optional.empty());
     var request =
         FetchRequest.Builder.forConsumer(FETCH_VERSION, 0, 0, Map.of(partition, wanted))
-            .isolationLevel(IsolationLevel.READ_UNCOMMITTED);
+            .isolationLevel(brokers.isolation());
     var reply = (FetchResponse) calls.call(leader, request);
     // A fetch over its quota gets no records, only the time to wait. Giving up would make the
     // consumer read its own records again, and so use the quota up once more.
@@ -169,10 +230,11 @@ final class Logs {
     if (found != null) {
       Errors.forCode(found.errorCode()).maybeThrow();
     }
-    if (found == null || !FetchResponse.recordsOrFail(found).batchIterator().hasNext()) {
+    List<Batch> batches = found == null ? List.of() : Batch.allOf(found);
+    if (batches.isEmpty()) {
       throw new LeaderNotAvailableException("the leader of " + partition + " gives no records yet");
     }
-    return FetchResponse.recordsOrFail(found).batches();
+    return batches;
   }
 
   /** Asks the partitions' leaders, and once more if those may have changed since the last call. */

@@ -33,6 +33,9 @@ final class OffsetNotes {
   private static final Pattern LINE =
       Pattern.compile("partition (\\d{1,9}) offset (\\d{1,18}) topic (\\S+)");
 
+  /** It follows its partition's line. A member of 0.5.0 takes it for a comment. */
+  private static final Pattern EPOCH = Pattern.compile("# partition (\\d{1,9}) epoch (\\d{1,9})");
+
   private final Path folder;
   private final Group group;
   private final String kafkaCluster;
@@ -49,10 +52,18 @@ final class OffsetNotes {
       Path file = folder.resolve(name(topic));
       for (String line : Files.exists(file) ? Files.readAllLines(file) : List.<String>of()) {
         Matcher note = LINE.matcher(line);
+        Matcher epoch = EPOCH.matcher(line);
         if (note.matches()) {
           last.put(
               new TopicPartition(topic, Integer.parseInt(note.group(1))),
-              Position.start(Long.parseLong(note.group(2)), note.group(3)));
+              Position.start(
+                  new LogOffset(Long.parseLong(note.group(2)), Optional.empty()), note.group(3)));
+        } else if (epoch.matches()) {
+          last.computeIfPresent(
+              new TopicPartition(topic, Integer.parseInt(epoch.group(1))),
+              (_, noted) ->
+                  noted.at(
+                      new LogOffset(noted.offset(), Optional.of(Integer.valueOf(epoch.group(2))))));
         } else if (!line.startsWith("#")) {
           throw new IOException(file + " is damaged. Delete it to go on from the offsets in Kafka");
         }
@@ -62,10 +73,6 @@ final class OffsetNotes {
 
   Optional<Position> last(TopicPartition partition) {
     return Optional.ofNullable(last.get(partition));
-  }
-
-  Map<TopicPartition, Position> all() {
-    return Map.copyOf(last);
   }
 
   /**
@@ -121,15 +128,19 @@ final class OffsetNotes {
     return last.entrySet().stream()
         .filter(note -> note.getKey().topic().equals(topic))
         .sorted(Comparator.comparingInt(note -> note.getKey().partition()))
-        .map(note ->
-            "partition "
-                + note.getKey().partition()
-                + " offset "
-                + note.getValue().offset()
-                + " topic "
-                + note.getValue().topicId()
-                + "\n")
+        .map(note -> lines(note.getKey().partition(), note.getValue()))
         .collect(Collectors.joining("", "# How far Kafka's topic " + topic + " was read\n", ""));
+  }
+
+  private static String lines(int partition, Position position) {
+    String name = "partition " + partition;
+    return name
+        + " offset "
+        + position.offset()
+        + " topic "
+        + position.topicId()
+        + "\n"
+        + position.epoch().map(epoch -> "# " + name + " epoch " + epoch + "\n").orElse("");
   }
 
   /** The names of a group and a topic may each be too long for a file's. */

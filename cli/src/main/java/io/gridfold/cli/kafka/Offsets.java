@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -106,7 +105,8 @@ final class Offsets implements ConsumerRebalanceListener {
     for (TopicPartition partition : existing) {
       String id = Objects.requireNonNull(group.topicIds().get(partition));
       Position committed = group.committed().get(partition);
-      Position start = starts.resume(partition, id, committed, () -> oldest(partition));
+      Position resumed = starts.resume(partition, id, committed, () -> oldest(partition));
+      Position start = logs.withEpochs(Map.of(partition, resumed)).getOrDefault(partition, resumed);
       // Without this, a batch that always outlasts max.poll.interval.ms would be read for ever.
       Position stored = lostWhileUncommitted.remove(partition);
       Position before = lastCommitted.put(partition, start);
@@ -131,7 +131,7 @@ final class Offsets implements ConsumerRebalanceListener {
     Map<TopicPartition, OffsetAndMetadata> divergent =
         cause instanceof LogTruncationException cut ? cut.divergentOffsets() : Map.of();
     logs.brokers()
-        .oldest(lost)
+        .oldestWithEpochs(lost)
         .forEach((partition, oldest) -> {
           Position from = Objects.requireNonNull(positions.get(partition));
           Position next = starts.recover(partition, from, divergent.get(partition), oldest);
@@ -160,18 +160,16 @@ final class Offsets implements ConsumerRebalanceListener {
           if (from == null || next.offset() <= from.offset()) {
             return;
           }
-          var to =
-              new Position(
-                  next.offset(), next.leaderEpoch().or(from::epoch), from.topicId(), false);
+          var reached = new LogOffset(next.offset(), next.leaderEpoch().or(from::epoch));
           try {
             // One leader wrote all records of an epoch, so within it they always follow on.
-            if (!to.epoch().equals(from.epoch())) {
+            if (!reached.epoch().equals(from.epoch())) {
               parted.putAll(logs.parted(Map.of(partition, from)));
             }
             if (parted.containsKey(partition)) {
               seek(partition, from);
             } else {
-              explainHoles(partition, from, polled.records(partition), to);
+              Position to = compaction.follow(partition, from, polled.records(partition), reached);
               positions.put(partition, to);
               uncommitted.put(partition, to);
             }
@@ -226,19 +224,6 @@ final class Offsets implements ConsumerRebalanceListener {
     }
   }
 
-  private void explainHoles(
-      TopicPartition partition,
-      Position from,
-      List<? extends ConsumerRecord<?, ?>> records,
-      Position to) {
-    long expected = from.offset();
-    for (ConsumerRecord<?, ?> record : records) {
-      compaction.passedOver(partition, from.topicId(), expected, record.offset());
-      expected = record.offset() + 1;
-    }
-    compaction.passedOver(partition, from.topicId(), expected, to.offset());
-  }
-
   void commit() {
     starts.gaps().tell();
     if (!uncommitted.isEmpty() && group.commit(consumer, uncommitted)) {
@@ -251,8 +236,9 @@ final class Offsets implements ConsumerRebalanceListener {
     return uncommitted.isEmpty();
   }
 
-  private long oldest(TopicPartition partition) {
-    return Objects.requireNonNull(logs.brokers().oldest(List.of(partition)).get(partition));
+  private LogOffset oldest(TopicPartition partition) {
+    return Objects.requireNonNull(
+        logs.brokers().oldestWithEpochs(List.of(partition)).get(partition));
   }
 
   private void seek(TopicPartition partition, Position position) {

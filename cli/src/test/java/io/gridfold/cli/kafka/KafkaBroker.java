@@ -85,7 +85,7 @@ final class KafkaBroker implements AutoCloseable {
   }
 
   /** A further broker of the first one's cluster, which stays its only controller. */
-  KafkaBroker(Path dir, KafkaBroker first, int id) throws Exception {
+  KafkaBroker(Path dir, KafkaBroker first, int id, String... settings) throws Exception {
     this.dir = Files.createDirectories(dir);
     String own =
         """
@@ -94,7 +94,8 @@ final class KafkaBroker implements AutoCloseable {
         listeners=PLAINTEXT://%s
         log.dirs=%s/data
         """
-            .formatted(id, address(), dir);
+                .formatted(id, address(), dir)
+            + String.join("\n", settings);
     config =
         Files.writeString(dir.resolve("server.properties"), Files.readString(first.config) + own);
     clusterId = first.clusterId;

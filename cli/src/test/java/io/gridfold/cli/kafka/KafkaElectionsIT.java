@@ -11,10 +11,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
+import java.util.Set;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -42,12 +41,12 @@ class KafkaElectionsIT extends KafkaFixture {
       }
       admin.createTopics(topics).all().get();
       two.kill();
-      awaitOnlyReplica(2);
+      awaitInSync(Set.of(2), SECOND_HAS.keySet());
       SECOND_HAS.keySet().forEach(name -> sendTo(name, 0, 0, 10));
 
       one.kill();
       two.start();
-      awaitOnlyReplica(3);
+      awaitInSync(Set.of(3), SECOND_HAS.keySet());
       SECOND_HAS.forEach((name, count) -> sendTo(name, 0, 10, 10 + count));
       Process following = follow("followed");
       for (String name : List.of("shorter", "equal", "grown", "untouched")) {
@@ -57,7 +56,7 @@ class KafkaElectionsIT extends KafkaFixture {
 
       two.kill();
       one.start();
-      awaitOnlyReplica(2);
+      awaitInSync(Set.of(2), SECOND_HAS.keySet());
       sendTo("grown", 0, 20, 25);
       assertAll(
           () -> assertReadsAgain("shorter", 14),
@@ -97,30 +96,10 @@ class KafkaElectionsIT extends KafkaFixture {
     }
   }
 
-  private List<Integer> brokers() throws Exception {
-    return admin.describeCluster().nodes().get().stream().map(Node::id).toList();
-  }
-
   private void assertReadsAgain(String name, int readings) throws Exception {
     Result result = toEnd(live, name);
     Samples.assertHolds(readings, live, 0, name);
     assertFails("lost the end of partition " + name, result);
     toEnd(live, name).succeeded();
-  }
-
-  private void awaitOnlyReplica(int id) throws Exception {
-    Gridfold.await(
-        "broker " + id + " to lead alone",
-        () -> {
-          try {
-            return admin.describeTopics(SECOND_HAS.keySet()).allTopicNames().get().values().stream()
-                .map(topic -> topic.partitions().getFirst())
-                .allMatch(partition ->
-                    partition.leader() != null
-                        && partition.isr().stream().map(Node::id).toList().equals(List.of(id)));
-          } catch (ExecutionException notKnownYet) {
-            return false;
-          }
-        });
   }
 }

@@ -12,14 +12,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -130,6 +138,96 @@ abstract class KafkaFixture {
         var _ = producer.send(new ProducerRecord<>(topic, partition, null, Samples.json(n)));
       }
     }
+  }
+
+  List<Integer> brokers() throws Exception {
+    return admin.describeCluster().nodes().get().stream().map(Node::id).toList();
+  }
+
+  void awaitInSync(Set<Integer> ids, Set<String> topics) throws Exception {
+    Gridfold.await(
+        "just the brokers " + ids + " to be in sync",
+        () -> {
+          try {
+            return admin.describeTopics(topics).allTopicNames().get().values().stream()
+                .map(topic -> topic.partitions().getFirst())
+                .allMatch(partition ->
+                    partition.leader() != null
+                        && partition.isr().stream()
+                            .map(Node::id)
+                            .collect(Collectors.toSet())
+                            .equals(ids));
+          } catch (ExecutionException notKnownYet) {
+            return false;
+          }
+        });
+  }
+
+  void deleteBefore(String topic, long offset) throws Exception {
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
+        .all()
+        .get();
+  }
+
+  static NewTopic compacted(String name, Integer... replicas) {
+    return new NewTopic(name, Map.of(0, List.of(replicas)))
+        .configs(
+            Map.of(
+                "cleanup.policy",
+                "compact,delete",
+                "segment.ms",
+                "600000",
+                "min.cleanable.dirty.ratio",
+                "0",
+                "unclean.leader.election.enable",
+                "true"));
+  }
+
+  KafkaProducer<String, String> producer(Map<String, Object> more) {
+    var settings = new HashMap<>(more);
+    settings.put("bootstrap.servers", broker.address());
+    return new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+  }
+
+  /** The readings take turns among so many keys. */
+  static void sendKeyed(
+      KafkaProducer<String, String> producer, String topic, int from, int until, int keys)
+      throws Exception {
+    for (int n = from; n < until; n++) {
+      producer.send(new ProducerRecord<>(topic, from + "-" + n % keys, Samples.json(n))).get();
+    }
+  }
+
+  void sendKeyed(String topic, int from, int until, int keys) throws Exception {
+    try (var producer = producer(Map.of())) {
+      sendKeyed(producer, topic, from, until, keys);
+    }
+  }
+
+  /** Sends a reading that begins a segment, and waits for one broker to compact all before it. */
+  void compact(String topic, int reading, String brokerFolder) throws Exception {
+    long later = System.currentTimeMillis() + 1_200_000;
+    try (var producer = producer(Map.of())) {
+      long offset =
+          producer
+              .send(new ProducerRecord<>(topic, 0, later, "last", Samples.json(reading)))
+              .get()
+              .offset();
+      Path cleaned = dir.resolve(brokerFolder + "/data/cleaner-offset-checkpoint");
+      Gridfold.await(
+          "the compaction", () -> Files.readAllLines(cleaned).contains(topic + " 0 " + offset));
+    }
+  }
+
+  long end(String topic) throws Exception {
+    var partition = new TopicPartition(topic, 0);
+    return admin
+        .listOffsets(Map.of(partition, OffsetSpec.latest()))
+        .all()
+        .get()
+        .get(partition)
+        .offset();
   }
 
   long committed(String group) throws Exception {

@@ -19,11 +19,8 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -340,26 +337,9 @@ class KafkaGapsIT extends KafkaFixture {
     assertFalse(log("fetched").contains("deleted"), log("fetched"));
   }
 
-  private long end(String topic) throws Exception {
-    var partition = new TopicPartition(topic, 0);
-    return admin
-        .listOffsets(Map.of(partition, OffsetSpec.latest()))
-        .all()
-        .get()
-        .get(partition)
-        .offset();
-  }
-
   private void makeAgain(String topic) throws Exception {
     admin.deleteTopics(List.of(topic)).all().get();
     createTopic(topic);
-  }
-
-  private void deleteBefore(String topic, long offset) throws Exception {
-    admin
-        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
-        .all()
-        .get();
   }
 
   private Path segment(String topic) {

@@ -49,16 +49,16 @@ class KafkaLeadersIT extends KafkaFixture {
       var notes = new OffsetNotes(dir, group, brokers.clusterId(), topics);
       var committed =
           new GroupOffsets(brokers, group, notes, new Target("any", () -> Declaration.MISSING));
-      committed.open(new FirstStart("earliest"));
       var logs = new Logs(brokers, calls);
+      committed.open(new FirstStart("earliest"), logs);
       var gaps = new Gaps();
       var offsets =
           new Offsets(
               consumer,
               logs,
               committed,
-              new Starts(notes, gaps),
-              new Compaction(logs, gaps, committed));
+              new Starts(notes, gaps, brokers::mayCompact),
+              new Compaction(logs, gaps));
       consumer.subscribe(topics, offsets);
       Gridfold.await(
           "the first record",

@@ -17,12 +17,12 @@ class StartsTest {
   void aCutLogMayDifferBelowTheOffsetThatKafkaNames(@TempDir Path dir) throws IOException {
     var notes = new OffsetNotes(dir, Group.byDefault("cars", Optional.empty()), "k", List.of());
     Position next =
-        new Starts(notes, new Gaps())
+        new Starts(notes, new Gaps(), _ -> false)
             .recover(
                 new TopicPartition("cars", 0),
-                new Position(7000, Optional.of(1), "id", false),
+                new Position(7000, Optional.of(1), "id", false, LogOffset.ZERO),
                 new OffsetAndMetadata(5000, Optional.of(0), ""),
-                100);
+                new LogOffset(100, Optional.of(0)));
     assertEquals(100, next.offset());
   }
 }
