@@ -10,9 +10,29 @@ import java.util.stream.IntStream;
 /** Stores a batch's good readings, and works out which ones were not stored. Immutable. */
 record BatchSender(Gridfold cluster, String dataset) {
   private static final String EXPIRED = "it is past the dataset's retention";
+  private static final int TOO_LARGE = 413;
 
   /** Gives the reason for each reading that is not stored, by its place in the batch. */
   Map<Integer, String> send(List<Reading> batch) {
+    try {
+      return sendWhole(batch);
+    } catch (GridfoldException e) {
+      if (e.status() != TOO_LARGE) {
+        throw e;
+      }
+      if (batch.size() == 1) {
+        return Map.of(0, String.valueOf(e.getMessage()));
+      }
+    }
+    // What is too large depends on the tags, on the node's memory and on any proxy.
+    int half = batch.size() / 2;
+    var rejections = new LinkedHashMap<>(send(batch.subList(0, half)));
+    send(batch.subList(half, batch.size()))
+        .forEach((index, why) -> rejections.put(half + index, why));
+    return rejections;
+  }
+
+  private Map<Integer, String> sendWhole(List<Reading> batch) {
     var rejections = new LinkedHashMap<Integer, String>();
     var bad = new BitSet();
     long expired = 0;

@@ -33,7 +33,6 @@ public final class BatchWriter implements AutoCloseable {
    */
   public record Settings(
       int batchRows, Duration linger, int maxInFlight, BiConsumer<Reading, String> onRejected) {
-    /** Keeps a batch of the longest readings below the 32 MiB that a node takes. */
     private static final int MAX_BATCH_ROWS = 50_000;
 
     public static final Settings DEFAULTS =
@@ -97,13 +96,23 @@ public final class BatchWriter implements AutoCloseable {
       waiting.add(added);
       return;
     }
-    await(() -> !rejections.isAnyFlushing());
+    try {
+      await(() -> !rejections.isAnyFlushing());
+    } finally {
+      // An interrupted call's reading is sent, whichever wait it was in.
+      if (failure == null) {
+        queue(added);
+      }
+    }
+    await(() -> waiting.size() < settings.batchRows());
+  }
+
+  private void queue(Added added) {
     if (closed) {
       throw new IllegalStateException("the writer is closed");
     }
     waiting.add(added);
     dispatch();
-    await(() -> waiting.size() < settings.batchRows());
   }
 
   /**

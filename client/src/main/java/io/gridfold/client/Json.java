@@ -62,7 +62,15 @@ final class Json {
   }
 
   private static String cut(String text) {
-    return text.substring(0, Math.min(text.length(), MAX_CHARS));
+    // Without the mark, what is left might be valid once a node has dropped its blanks.
+    return text.length() > MAX_CHARS ? text.substring(0, MAX_CHARS) + "\u2026" : text;
+  }
+
+  /** No declared name has a surrogate, and a lone one in a key would spoil the whole body. */
+  private static void writeTag(JsonGenerator json, String name, String text) {
+    if (name.chars().noneMatch(unit -> Character.isSurrogate((char) unit))) {
+      json.writeStringProperty(cut(name), cut(text));
+    }
   }
 
   static byte[] readings(List<Reading> readings) {
@@ -81,7 +89,7 @@ final class Json {
         json.writeNumberProperty("lat", reading.lat())
             .writeNumberProperty("lon", reading.lon())
             .writeNumberProperty("value", reading.value());
-        reading.tags().forEach((tag, text) -> json.writeStringProperty(cut(tag), cut(text)));
+        reading.tags().forEach((tag, text) -> writeTag(json, tag, text));
         json.writeEndObject();
       }
       json.writeEndArray();

@@ -28,7 +28,9 @@ import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The node here refuses a latitude over 90, and expires times below 1,000 ms. */
+/**
+ * The node here refuses a latitude over 90 and a body over 1 MiB, and expires times below 1,000 ms.
+ */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BatchWriterTest {
   private static final Instant RECENT = Instant.ofEpochMilli(5000);
@@ -134,6 +136,50 @@ class BatchWriterTest {
     gate.countDown();
     writer.close();
     assertEquals(51, stored.size());
+  }
+
+  @Test
+  void anAddThatIsInterruptedBesideAFlushIsStillSent() throws InterruptedException {
+    gate = new CountDownLatch(1);
+    BatchWriter writer = client.writer("speed", lingering(1000, 1));
+    writer.add(good(0));
+    var flush = inAnotherThread(() -> rejectedAtFlush(writer));
+    arrived.await();
+    Thread.currentThread().interrupt();
+    assertThrows(GridfoldException.class, () -> writer.add(good(1)));
+    assertTrue(Thread.interrupted());
+    gate.countDown();
+    assertEquals(List.of(), flush.join());
+    writer.close();
+    assertEquals(Set.of("good-0", "good-1"), stored);
+  }
+
+  @Test
+  void aBatchThatIsTooLargeGoesInParts() {
+    Reading huge = withTags(good(-1), 30_000);
+    BatchWriter writer = client.writer("speed", lingering(1000, 1));
+    IntStream.range(0, 900).forEach(n -> writer.add(withTags(good(n), 50)));
+    writer.add(huge);
+    writer.add(bad(0));
+    assertEquals(List.of(huge, bad(0)), rejectedAtFlush(writer));
+    writer.close();
+    assertEquals(900, stored.size());
+  }
+
+  @Test
+  void noTagSpoilsTheBodyOrIsCutToAnotherValue() {
+    try (BatchWriter writer = client.writer("speed")) {
+      writer.add(
+          good(0)
+              .tag("\ud83d", "a")
+              .tag("x".repeat(64) + "\ud83d\ude97", "b")
+              .tag("heading", " ".repeat(63) + "273"));
+    }
+    JsonNode row = JsonMapper.shared().readTree(node.seen.get(0).body()).get(0);
+    assertEquals(
+        Set.of("sensor", "time", "lat", "lon", "value", "heading"),
+        Set.copyOf(row.propertyNames()));
+    assertEquals("27\u2026", row.get("heading").asString().strip());
   }
 
   @Test
@@ -328,6 +374,14 @@ class BatchWriterTest {
     return new Reading("good-" + n, RECENT, 1, 1, n);
   }
 
+  private static Reading withTags(Reading plain, int count) {
+    var tags =
+        IntStream.range(0, count)
+            .boxed()
+            .collect(Collectors.toMap(n -> "attribute" + n, n -> "x".repeat(30)));
+    return new Reading(plain.sensor(), plain.time(), plain.lat(), plain.lon(), plain.value(), tags);
+  }
+
   private static Reading bad(int n) {
     return new Reading("bad-" + n, RECENT, 91, 1, n);
   }
@@ -336,6 +390,10 @@ class BatchWriterTest {
       throws IOException, InterruptedException {
     arrived.countDown();
     gate.await();
+    if (request.body().length() > 1 << 20) {
+      StubNode.reply(413, "{}").answer(exchange, request);
+      return;
+    }
     var errors = new ArrayList<String>();
     int line = 0;
     int expired = 0;
