@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * thread. A future fails only with a {@link Refusal}. Cancelling a query's future stops its work.
  */
 public interface Service extends Changes {
+  Pattern DATASET_NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,63}");
   String TOO_MANY_WRITES = "writes are arriving faster than the cluster can store them";
 
   /**

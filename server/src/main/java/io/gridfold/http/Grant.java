@@ -1,6 +1,6 @@
 package io.gridfold.http;
 
-import io.gridfold.ledger.Dataset;
+import io.gridfold.api.Service;
 import io.gridfold.region.Extent;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,7 +53,7 @@ record Grant(@Nullable String name, @Nullable Set<String> datasets, @Nullable Ar
     }
     var names = new TreeSet<>(List.of(list.split(",", -1)));
     require(
-        names.stream().allMatch(Dataset.NAME.asMatchPredicate()),
+        names.stream().allMatch(Service.DATASET_NAME.asMatchPredicate()),
         "datasets= takes the names of datasets, with commas between them");
     return Collections.unmodifiableSet(names);
   }

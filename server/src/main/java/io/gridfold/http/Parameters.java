@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridfold.api.Service;
 import io.gridfold.input.InputOptions;
-import io.gridfold.ledger.Dataset;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -56,9 +55,9 @@ record Parameters(String name, Map<String, String> values) {
   }
 
   String dataset() {
-    if (!Dataset.NAME.matcher(name).matches()) {
+    if (!Service.DATASET_NAME.matcher(name).matches()) {
       throw HttpError.badRequest(
-          "a dataset's name must match " + Dataset.NAME + ", but got " + quote(name));
+          "a dataset's name must match " + Service.DATASET_NAME + ", but got " + quote(name));
     }
     return name;
   }

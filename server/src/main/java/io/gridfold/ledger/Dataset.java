@@ -9,7 +9,6 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Tags;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,7 +39,6 @@ public record Dataset(
         @JsonSetter(nulls = Nulls.AS_EMPTY)
         String quantity) {
   public static final int MAX_COUNT = 1_000;
-  public static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,63}");
 
   /**
    * A horizon that has since fallen. In the tiles and streams with ids below these, which are those

@@ -3,7 +3,6 @@ package io.gridfold.cli.data;
 import io.gridfold.api.Service;
 import io.gridfold.http.TimeRange;
 import io.gridfold.input.BadInputException;
-import io.gridfold.ledger.Dataset;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
@@ -73,10 +72,10 @@ final class RestoreChoice {
   /** The chosen ones of a backup's datasets, under their new names. */
   Service.Catalog of(Service.Catalog saved) {
     var _ = times();
-    if (newName != null && !Dataset.NAME.matcher(newName).matches()) {
+    if (newName != null && !Service.DATASET_NAME.matcher(newName).matches()) {
       throw new IllegalArgumentException(
           "a dataset's name must match %s, but --as got %s"
-              .formatted(Dataset.NAME, BadInputException.quote(newName)));
+              .formatted(Service.DATASET_NAME, BadInputException.quote(newName)));
     }
     var chosen = saved.datasets().stream().filter(one -> takes(one.name())).toList();
     if ((dataset != null || renames()) && chosen.size() != 1) {

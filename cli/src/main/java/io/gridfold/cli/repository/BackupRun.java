@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -168,16 +169,18 @@ public final class BackupRun {
   }
 
   private void sayWhatWasDeleted(List<Series> all, List<Series> kept) {
+    var lines = new TreeSet<String>();
     for (Series series : all) {
       Predicate<Series> isSame = other -> other.id().equals(series.id());
       if (series.deleted() && base.series().stream().filter(isSame).noneMatch(Series::deleted)) {
-        notes.accept(
+        lines.add(
             (kept.stream().anyMatch(isSame)
                     ? "%1$s was deleted. The repository keeps what --keep covers of it, until a backup is given --purge %1$s."
                     : "%s was deleted, so only the earlier backups hold it.")
                 .formatted(series.name()));
       }
     }
+    lines.forEach(notes);
   }
 
   /** Each part as far as an earlier run has brought it. */
