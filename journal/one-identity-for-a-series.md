@@ -37,3 +37,8 @@ Through a rig for the older classes, 0.5.0 fails 291 of them. The same rig ran `
 
 On the new code, four of 1,000 seeds failed at first, and all four were the model's fault. It took a restored copy for kin of its original, but not the other way round, which matters once older folders bring the original back.
 The model has one clock, which stands still, and joins the series as the command does but without its writes. `RepositoryIT` covers those.
+
+## An upgrade
+
+Three nodes of 0.5.0, restored and backed up by that release, were upgraded one by one, with a backup after each. None was full. A restore of the last had all 1,103 readings, and none of a deleted dataset.
+The command of 0.5.0 read a new backup file, and refused the new manifest by its format.
