@@ -29,4 +29,4 @@ The copies of a write at each stage are as before: one outsize item each, 75 MiB
 
 **Cost.** While memory is short, a query that reaches a replica late starts again at a newer cut. Outsize messages reach a node one at a time. Each kept version's arrays are listed once. None of this was timed.
 
-**Tests.** `HeapSoakIT`, `FrameDecoderTest.anOutsizeFrameWaitsUntilThatOfAnotherPeer`.
+**Tests.** `HeldRowsTest`, `HeapSoakIT`, `FrameDecoderTest.anOutsizeFrameWaitsUntilThatOfAnotherPeer`.

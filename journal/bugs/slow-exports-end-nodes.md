@@ -16,4 +16,4 @@ A small node's cursor unpacks 2,048 rows at a time, not 32,000.
 
 **Cost.** A spill may now write unsaved bins. A stream leases up to 12 MiB at a large gateway, not 4, which is nearer to what it can hold: a node of 4g takes a third as many at once. Exports from small nodes have smaller batches and sections, which was not timed.
 
-**Tests.** `HeapSoakIT`, `SpilledVersionTest`, `SlowExportsTest`. Three tests of the last expected a spill while the store still held the same rows. They now write until it has let go of them.
+**Tests.** `HeldRowsTest`, `HeapSoakIT`, `SpilledVersionTest`, `SlowExportsTest`. Three tests of the last expected a spill while the store still held the same rows. They now write until it has let go of them.
