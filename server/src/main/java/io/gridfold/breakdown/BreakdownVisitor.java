@@ -34,6 +34,7 @@ public final class BreakdownVisitor implements Visitor {
   private static final int[] NO_OFFSETS = new int[RowChunk.MOST_ROWS];
 
   private final Breakdown asked;
+  private final SearchRoom room;
   private final Totals totals;
   private final Tallies byValue;
 
@@ -58,6 +59,11 @@ public final class BreakdownVisitor implements Visitor {
   private boolean full;
 
   public BreakdownVisitor(int buckets, Breakdown asked) {
+    this(buckets, asked, SearchRoom.UNBOUNDED);
+  }
+
+  public BreakdownVisitor(int buckets, Breakdown asked, SearchRoom room) {
+    this.room = room;
     this.asked = asked;
     totals = new Totals(buckets);
     byValue = new Tallies(Tallies.COUNTED, asked.byValue() ? VALUE_SLOTS : Tallies.FEW_SLOTS);
@@ -109,14 +115,15 @@ public final class BreakdownVisitor implements Visitor {
         }
       }
     }
-    if (byCode.used() > asked.mostWords() / 4) {
+    if (byCode.used() > Math.min(asked.mostWords(), room.assuredWords()) / 4) {
       name();
     }
     full = isTooLong();
   }
 
   private boolean isTooLong() {
-    return (long) byValue.used() + bySensor.used() + sensors.words() > asked.mostWords();
+    long words = (long) byValue.used() + bySensor.used() + sensors.words();
+    return full || words > asked.mostWords() || !room.growTo(words);
   }
 
   private long[] read(RowChunk chunk) {

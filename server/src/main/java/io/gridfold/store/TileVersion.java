@@ -1,5 +1,6 @@
 package io.gridfold.store;
 
+import io.gridfold.breakdown.SearchRoom;
 import io.gridfold.env.HeapArrays;
 import io.gridfold.env.Hold;
 import io.gridfold.reading.Box;
@@ -40,7 +41,11 @@ public interface TileVersion extends Scannable {
   void aggregate(Box clip, Buckets buckets, Totals totals);
 
   /** The same readings, packed as a share's result: {@link PieceCells} for a piece, else totals. */
-  long[] packed(Box clip, Buckets buckets);
+  long[] packed(Box clip, Buckets buckets, SearchRoom forTallies);
+
+  default long[] packed(Box clip, Buckets buckets) {
+    return packed(clip, buckets, SearchRoom.UNBOUNDED);
+  }
 
   /** Whether the hot index has dropped some of a box's times, so that files must answer. */
   default boolean isPastItsIndex(Box box) {

@@ -1,6 +1,7 @@
 package io.gridfold.store;
 
 import io.gridfold.breakdown.BreakdownVisitor;
+import io.gridfold.breakdown.SearchRoom;
 import io.gridfold.cell.Part;
 import io.gridfold.cell.Search;
 import io.gridfold.cell.Tail;
@@ -94,12 +95,12 @@ record Version(
   }
 
   @Override
-  public long[] packed(Box clip, Buckets buckets) {
+  public long[] packed(Box clip, Buckets buckets, SearchRoom forTallies) {
     if (buckets.asked() instanceof Piece.Asked asked) {
       return pieces.answer(this, clip, buckets, asked);
     }
     if (buckets.breakdown() instanceof Breakdown asked) {
-      var visitor = new BreakdownVisitor(buckets.count(), asked);
+      var visitor = new BreakdownVisitor(buckets.count(), asked, forTallies);
       Walk walk = Walk.of(clip, buckets, visitor);
       long[] bounds = asked.stretchesMillis();
       for (int at = 0; at < bounds.length; at += 2) {

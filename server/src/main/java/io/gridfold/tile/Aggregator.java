@@ -8,7 +8,6 @@ import io.gridfold.env.QueryLoops;
 import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
-import io.gridfold.reading.Breakdown;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
 import io.gridfold.tile.TileMessage.Outcome;
@@ -44,7 +43,7 @@ public final class Aggregator {
   private final LoadShedder small;
   private final LoadShedder large;
   private final RegionRoom regions;
-  private final long mostTallyWords;
+  private final TallyPool tallies;
   private final SearchSamples samples;
   private final LongConsumer timer;
   private final LongConsumer turnedAwayCounter;
@@ -64,7 +63,7 @@ public final class Aggregator {
     small = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.small(cores, memoryBytes));
     large = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.large(cores));
     regions = new RegionRoom(memoryBytes);
-    mostTallyWords = memoryBytes / 4 / cores / BreakdownVisitor.HEAP_BYTES_A_WORD;
+    tallies = new TallyPool(memoryBytes / 4 / BreakdownVisitor.HEAP_BYTES_A_WORD, cores);
     samples = new SearchSamples(context);
     timer =
         context.timer(
@@ -120,16 +119,19 @@ public final class Aggregator {
 
   /** Searches one share. A damaged replica is reported, and its share is absent. */
   public Result compute(Pinned pinned, List<Buckets> parts) {
+    return compute(pinned, parts, new TallyPool.Borrower());
+  }
+
+  private Result compute(Pinned pinned, List<Buckets> parts, TallyPool.Borrower read) {
     long startedAtNanos = context.nowNanos();
     long cpuNanos = context.loop().cpuNanos();
     Buckets buckets = parts.get(pinned.share().part());
-    if (buckets.breakdown() instanceof Breakdown asked) {
-      buckets = buckets.with(buckets.fold(), asked.within(mostTallyWords));
-    }
     samples.note(pinned.share(), parts);
     long[] packed;
-    try {
-      packed = pinned.version().packed(pinned.share().clip(), buckets);
+    try (var room = tallies.new Loan(read)) {
+      packed = pinned.version().packed(pinned.share().clip(), buckets, room);
+    } catch (TallyPool.Crowded _) {
+      return Result.of(pinned.share(), Outcome.OVERLOADED);
     } catch (DamagedFileException damage) {
       context.loop().execute(() -> pinned.onDamage().accept(damage));
       return Result.of(pinned.share(), Outcome.ABSENT);
@@ -159,6 +161,7 @@ public final class Aggregator {
     private final AtomicInteger begun = new AtomicInteger();
     private final AtomicInteger finished = new AtomicInteger();
     private final AtomicBoolean ended = new AtomicBoolean();
+    private final TallyPool.Borrower borrower = new TallyPool.Borrower();
     private final long regionBytes;
 
     /** The turns under way, and the job itself until it ends. The last gives its room back. */
@@ -253,7 +256,8 @@ public final class Aggregator {
           break;
         }
         if (Turn.runUntil(
-            () -> !hasTime(0), () -> results.add(compute(shares.get(next), read.parts())))) {
+            () -> !hasTime(0),
+            () -> results.add(compute(shares.get(next), read.parts(), borrower)))) {
           roomBytes -= (long) Long.BYTES * results.getLast().totals().length;
         }
       }

@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.breakdown.SearchRoom;
 import io.gridfold.env.HeapArrays;
 import io.gridfold.env.Hold;
 import io.gridfold.env.Turn;
@@ -95,7 +96,7 @@ class InterruptedSearchTest {
       }
 
       @Override
-      public long[] packed(Box clip, Buckets buckets) {
+      public long[] packed(Box clip, Buckets buckets, SearchRoom forTallies) {
         throw new UnsupportedOperationException();
       }
 
