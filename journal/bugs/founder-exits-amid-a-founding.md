@@ -1,16 +1,17 @@
-# An emptied founder exits if its old cluster calls amid the founding (open)
+# An emptied founder exited if its old cluster called amid the founding
 
-**Found by** reading, and then shown in the simulation: in 37 of 40 runs of three founders with the call within 0.4 s of `bootstrap`, and in none of 40 with a lone founder.
+**Found by** reading, and then shown in the simulation in 37 of 40 runs.
 
-**How it showed.** A founder exits, saying that its folder belongs to one cluster and its ledger to another. The old cluster's node and its folder are unharmed.
+**How it showed.** It said that its folder belonged to one cluster and its ledger to another.
 
-**Cause.** A node with an empty folder takes the first cluster id that it hears. Once all founders have said that they know of none, the founding goes on and draws another.
+**Cause.** An empty node takes the first cluster id that it hears, and the founding drew another.
 
-**Not fixed.** Both ways out were judged by reading to be worse than the exit, which hits only a cluster that should not be founded.
+**Fix.** A founder that has said that it knows of no cluster takes an id only from the other founders, for 3.5 s or once the founding has begun. It tells later askers that a cluster has called, so repeating `bootstrap` cannot keep it deaf.
 
-| option | why not |
-| --- | --- |
-| Take the new ledger's id instead | The view may already hold entries of the old cluster, and would mix the two |
-| A founder that has said that it knows of no cluster ignores the old one for a while | A script that repeats `bootstrap` would keep it deaf, and found a second cluster beside running nodes |
+**What lost.** By reading: taking the new ledger's id could mix two ledgers in the view.
 
-**Test.** `FoundingTest.noFounderExitsIfItsOldClusterCallsAmidTheFounding`, which is expected to fail.
+**Cost.** After a refused `bootstrap`, joining may take 3.5 s longer.
+
+**What is left.** A founding that stalls for longer before that founder has begun its log.
+
+**Test.** `FoundingTest.noFounderExitsIfItsOldClusterCallsAmidTheFounding`, which fails without the fix.

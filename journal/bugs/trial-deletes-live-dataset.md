@@ -1,0 +1,17 @@
+# A trial's folder deleted a live dataset
+
+**Found by** an independent test of the stated limits, on real nodes.
+
+**How it showed.** Two sound members followed the third, which was on its folder from a trial.
+
+**Cause.** That ledger only extended theirs, so no chain parted.
+
+**Fix.** A node that is out of touch greets with the voters' registrations in its ledger. A voter that finds a later one of its own name, whose stamp it lacks, asks the others. While most may be in that state, `TrialWatch` keeps the peer out. They go on without it only if it also ran at other addresses.
+
+**What lost.** By reading: always going on would lose writes when the two are the old disks.
+
+**Cost.** Three messages at level 2. Two old disks that have both missed a start no longer heal from the third by themselves.
+
+**What is left.** In a pair this is just what one old disk gives, which must heal. A trial on 0.5.0 sends no such greeting.
+
+**Test.** `EarlyTrialTest`, of whose seven cases six fail without the fix. The script holds.
