@@ -49,3 +49,5 @@ After slabs were packed, `LimitsIT` failed: with every dataset deleted, a node o
 | **holding the build scratch softly**, like the seals' workspaces | A fold reads the reference twice. That was not timed |
 
 The three nodes' dumps then came to 20.4, 22.3 and 24.1 MB, against a limit of about 25.7. The test clears soft references at once. A node in use keeps the arrays until its heap runs short or they have long been unused.
+
+That was not enough: the test still failed two runs of six. In a later run the nodes kept 14.4, 9.8 and 13.0 MB. On the first, 3.5 MiB were the threads' search buffers, 3.1 the table of remembered totals, and 0.5 deleted replicas that the scrubber had yet to pass. How many threads have searched, and whether the table is made, is a matter of chance. The buffers and the table are now held softly, and the scrubber drops retired replicas at once. The reference that each search now reads was not timed.

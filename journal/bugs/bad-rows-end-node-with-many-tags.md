@@ -11,4 +11,4 @@ The list and a backup's first frame lease what printing them takes, and a long l
 
 **Cost.** `GET /v1/datasets` can get 429. An export that cannot open is refused up to 50 ms later.
 
-**Tests.** `SharedCatalogTest`, `HeapSoakIT`.
+**Tests.** `SharedCatalogTest`, `HeapSoakIT`, `FairnessTest.theListOfDatasetsIsNotPrintedWithoutALease`. The test of a reply with no lease had used that list, and now uses as long a reply of `may-stop`.

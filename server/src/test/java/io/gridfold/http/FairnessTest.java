@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -187,6 +188,9 @@ class FairnessTest {
                 node.server.memoryInUseBytes() >= before + bytes
                     || node.counters.get("gridfold_http_overloaded_total") > refusals);
         taken = node.counters.get("gridfold_http_overloaded_total") == refusals;
+        if (!taken) {
+          eventually("its lease is given back", () -> node.server.memoryInUseBytes() <= before);
+        }
       }
     }
     write(other, 100).ok();
@@ -246,12 +250,18 @@ class FairnessTest {
   /** The list of datasets takes no lease, and each client has a copy of its own. */
   @Test
   void aReplyWithNoLeaseCountsAsHeld() throws Exception {
+    node.service.obstacles = Collections.nCopies(20_000, "x".repeat(110));
+    greedy("GET /v1/nodes/a/may-stop", "")
+        .send(("GET /v1/nodes/a/may-stop HTTP/1.1\r\n" + GREEDY + "\r\n").repeat(9));
+    eventually("it is dropped", () -> node.counters.get("gridfold_http_slow_clients_total") > 0);
+  }
+
+  @Test
+  void theListOfDatasetsIsNotPrintedWithoutALease() throws Exception {
     for (int i = 0; i < 20_000; i++) {
       node.service.create("d%063d".formatted(i), 0).join();
     }
-    greedy("GET /v1/datasets", "")
-        .send(("GET /v1/datasets HTTP/1.1\r\n" + GREEDY + "\r\n").repeat(9));
-    eventually("it is dropped", () -> node.counters.get("gridfold_http_slow_clients_total") > 0);
+    assertEquals(413, greedy("GET /v1/datasets", "").reply().status());
   }
 
   /** A head of this size counts as held for the client, and these would be the stalest holders. */

@@ -44,6 +44,7 @@ import java.util.stream.Collectors;
 
 /** A brute-force service in memory, whose answers a test can hold back or turn into refusals. */
 final class MemoryService implements Service {
+  volatile List<String> obstacles = List.of("The ledger would have no majority of sound members.");
   volatile List<Home> homes = List.of();
   volatile int earlyCuts;
   volatile int expiredRows;
@@ -373,7 +374,7 @@ final class MemoryService implements Service {
 
   @Override
   public CompletableFuture<List<String>> obstaclesToStopping(String node) {
-    return answer(() -> List.of("The ledger would have no majority of sound members."));
+    return answer(() -> obstacles);
   }
 
   @Override
