@@ -33,7 +33,7 @@ final class Log {
   private final LogVoucher voucher;
   private Standing standing;
   private @Nullable Snapshot snapshot;
-  private boolean alone;
+  private List<NodeId> onlySelf = List.of();
   private boolean standingChanged;
   private long changedFromIndex = CLEAN;
 
@@ -78,7 +78,8 @@ final class Log {
 
   /** The same for a node that knows that it is no member, and whose log nobody needs. */
   void accountOutside(NodeId self, DamageReports reports) {
-    alone = standing.known().voters().equals(List.of(self));
+    onlySelf = List.of(self);
+    boolean alone = standing.known().voters().equals(onlySelf);
     DamagedFileException damage = file.damage();
     boolean trusted = lastIndex() > 0 && file.isTrusted();
     if (trusted) {
@@ -230,7 +231,7 @@ final class Log {
               tailFrom(changedFromIndex)));
     }
     voucher.afterSync(mark());
-    if (alone && standing.known().members().size() == 1) {
+    if (standing.known().voters().equals(onlySelf) && standing.known().members().size() == 1) {
       file.reach(lastIndex());
     }
     replaceFile = false;
