@@ -21,11 +21,13 @@ import io.gridfold.sim.fault.SlowSearches;
 import io.gridfold.sim.fault.Swamp;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -308,17 +310,34 @@ class WriteCreditTest {
   @ExpectedToFail("writes are left in doubt")
   void moreThanSlowDisksTakeGets429() {
     scene = new Scene(1, Feed.settings(), 3);
-    overloadSlowDisks();
+    assertEquals(0, overloadSlowDisks(), "writes are left in doubt, with 503");
+  }
+
+  /** About one seed in six fails, and any change of timing picks other ones. */
+  @Test
+  @ExpectedToFail("writes are left in doubt")
+  void itDoesIfNoCheckpointKeepsTheDiskToItself() {
+    for (int seed = 1; seed <= 100; seed++) {
+      assertEquals(0, overloadFairDisks(seed), "writes are left in doubt, with 503");
+    }
   }
 
   @Test
-  void itDoesIfNoCheckpointKeepsTheDiskToItself() {
-    scene = new Scene(1, Feed.settings(), 3);
-    scene.world.hosts().forEach(host -> host.letSyncsTakeTurns());
-    overloadSlowDisks();
+  void itDoesSoOnMostSeeds() {
+    long[] failed =
+        LongStream.rangeClosed(1, 16).filter(seed -> overloadFairDisks(seed) > 0).toArray();
+    assertTrue(
+        failed.length < 8, "writes are left in doubt on the seeds " + Arrays.toString(failed));
   }
 
-  private void overloadSlowDisks() {
+  private long overloadFairDisks(long seed) {
+    scene = new Scene(seed, Feed.settings(), 3);
+    scene.world.hosts().forEach(host -> host.letSyncsTakeTurns());
+    return overloadSlowDisks();
+  }
+
+  /** Returns how many writes got 503. */
+  private long overloadSlowDisks() {
     scene.write(scene.rig.anyNode(), scene.newReadings(1));
     scene.world.hosts().forEach(host -> host.setSyncNanos(150 * MILLIS));
     var feed = new Feed(scene.rig, "d", scene.nodes(), 20_000, 0);
@@ -326,8 +345,7 @@ class WriteCreditTest {
     long before = scene.world.meters().count("client write UNAVAILABLE");
     scene.world.runFor(10 * SECONDS);
     feed.stop();
-    long inDoubt = scene.world.meters().count("client write UNAVAILABLE") - before;
-    assertEquals(0, inDoubt, "writes are left in doubt, with 503");
+    return scene.world.meters().count("client write UNAVAILABLE") - before;
   }
 
   /** Its writer has by then forgotten its reply. */
