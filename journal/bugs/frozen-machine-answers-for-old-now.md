@@ -8,6 +8,7 @@
 
 **Fix.** Each reply of a round carries its sender's time (`TimedCut`), and a relay passes on what it was told. A node that is over 2 s behind that has no `now`, forgets the offsets that it had heard, and asks again.
 A query reads `now` before its round, so it confirms it afterwards, and gets 503 if the node has turned out to be behind meanwhile. Watches and exports do too.
+An independent test of this fix found that writes did not: after a freeze of over a day, good rows were refused or skipped as early. A write with any bad row now confirms the time too.
 
 | option | why not |
 | --- | --- |

@@ -104,11 +104,21 @@ final class Exchange {
     connection.leaseHead(lease);
   }
 
-  /** The time for a query. Each later step, until the reply begins, confirms it. */
+  /** The time for a query. */
   long nowMillis(Service service) {
+    restOnTime(service);
+    return service.now().toEpochMilli();
+  }
+
+  /** Each later step, until the reply begins, confirms that the node's time was not behind now. */
+  void restOnTime(Service service) {
     long readAtNanos = System.nanoTime();
     confirmNow = () -> service.confirmNow(System.nanoTime() - readAtNanos);
-    return service.now().toEpochMilli();
+  }
+
+  /** A later time would give the same reply. */
+  void restOnNoTime() {
+    confirmNow = null;
   }
 
   /** Collects the body and passes it on. */

@@ -41,6 +41,7 @@ record WriteEndpoint(
     HttpHeaders headers = exchange.request.headers();
     boolean gzip = GzipBody.isAnnounced(headers);
     boolean stored = StoredReadings.areIn(headers.get(HttpHeaderNames.CONTENT_TYPE, ""));
+    exchange.restOnTime(service);
     // A customer must not store readings that no retention would reach.
     long nowMillis =
         stored && !exchange.permit.isNarrowed() ? StoredReadings.CLOCK_MILLIS : clock.millis();
@@ -84,6 +85,9 @@ record WriteEndpoint(
         batches.size() == 1 ? 0 : BodyParser.heapBytes(batches),
         () -> BodyParser.join(batches),
         parsed -> {
+          if (parsed.rejected() == 0) {
+            exchange.restOnNoTime();
+          }
           exchange.permit.claim(parsed.rows());
           targets.ifSuited(exchange, write, () -> claimQuantity(exchange, write, parsed));
         });

@@ -158,8 +158,11 @@ public final class ClusterClock implements RoundTime {
 
   /** The time, or in a dispute the latest that it may be. */
   public Instant latest() {
+    long own = dispute instanceof Dispute apart ? runningMillis() + apart.latest : millis();
     return Instant.ofEpochMilli(
-        dispute instanceof Dispute apart ? runningMillis() + apart.latest : millis());
+        isBehind() && toldOffset instanceof Long told
+            ? Math.max(own, runningMillis() + told)
+            : own);
   }
 
   private long millis() {

@@ -5,6 +5,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FrozenNowTest {
   @ParameterizedTest
+  @ValueSource(strings = {"", "?on_error=skip"})
+  void noRowIsCalledEarlyByATimeThatWasBehind(String options) {
+    try (var node = new TestNode()) {
+      node.service.wasFrozen = true;
+      String old = "a,2027-01-05T08:00:00Z,52.5,13.5,7\n";
+      node.write(old).ok();
+      for (String before : new String[] {"", old}) {
+        String body = TestNode.HEADER + before + "a,2027-01-07T08:00:00Z,52.5,13.5,7\n";
+        node.send("POST", TestNode.SPEED + "/readings" + options, body, "Content-Type", "text/csv")
+            .refused(503, "behind");
+      }
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "aggregate?from=now-10s",
