@@ -115,11 +115,14 @@ export function testTime() {
     await write("revised", `late,${old},50,10,20\n`);
     await pastShows(/average60maximum100last week90/);
     const seen = (await fetch(`${url}/v1/datasets`)).headers.get("Gridfold-Admin-Cut") ?? "";
-    await fetch(`${url}/v1/datasets/revised`, {
+    const deleted = await fetch(`${url}/v1/datasets/revised`, {
       method: "DELETE",
       headers: { "Gridfold-Admin-Cut": seen },
     });
-    await write("revised", `a,${old},50,10,20\n`);
+    // On a connection from before the deletion, only this header shows that it is no late write.
+    await write("revised", `a,${old},50,10,20\n`, {
+      "Gridfold-Admin-Cut": deleted.headers.get("Gridfold-Admin-Cut") ?? "",
+    });
     await pastShows(/average20maximum20last week(?!90)/);
   });
 
