@@ -92,8 +92,12 @@ final class Caller {
    * result sends calls that were decided on now.
    */
   Function<Request, Body> changesMeantNow(boolean mayDropReadings) {
-    // A survey also learns the present admin cut.
-    once(attempts -> mayDropReadings && surveyed ? new Survey(transport, nodes).run() : survey());
+    var survey = new Survey(transport, nodes);
+    once(attempts -> mayDropReadings ? survey.run() : survey());
+    if (mayDropReadings && !survey.foundOneReady()) {
+      // Only a ready node, or a fresh answer, has the present admin cut.
+      read(Request.get("/v1/datasets", false));
+    }
     var dated =
         new Transport(
             transport.http(),

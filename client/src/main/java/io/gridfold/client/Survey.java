@@ -65,6 +65,10 @@ final class Survey {
     return serving || !members.isEmpty() ? Optional.empty() : Optional.ofNullable(unready);
   }
 
+  boolean foundOneReady() {
+    return replies.stream().anyMatch(reply -> reply.statusCode() != 503);
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // the queue takes every node
   private void ask() throws InterruptedException {
     BlockingQueue<URI> ended = new LinkedBlockingQueue<>();
