@@ -10,6 +10,8 @@
 
 **What lost.** By reading: never resending would fail deletions that run side by side, and listing again cannot see a command that changed nothing.
 
+**What went wrong.** At a starting node that cut was 0, so a sound deletion got 412. If no node is ready, the client now waits for a fresh answer.
+
 **Cost.** A header, a status code, and a round of `/readyz` before such a call.
 
 **What is left.** A node of 0.5.0 ignores the header.

@@ -9,7 +9,6 @@ import io.gridfold.identity.IdentityMessage.AskCluster;
 import io.gridfold.identity.IdentityMessage.AskFolder;
 import io.gridfold.identity.IdentityMessage.FolderGreeting;
 import io.gridfold.identity.IdentityMessage.Greeting;
-import io.gridfold.identity.IdentityMessage.Grown;
 import io.gridfold.identity.IdentityMessage.NameInUse;
 import io.gridfold.identity.IdentityMessage.TellCluster;
 import io.gridfold.identity.IdentityMessage.TellFolder;
@@ -107,17 +106,16 @@ public final class Admission {
   private void receive(NodeId from, long process, Message message) {
     switch (message) {
       case WhoAreYou ask -> name.onAsk(from, process, ask);
+      case ThisIs answer when answer.round() == WhoAreYou.TO_FOUNDER.round() -> {
+        if (answer.clusterId() == cluster.id()) {
+          roles.receive(from, process, answer);
+        }
+      }
       case ThisIs answer -> holders.onAnswer(from, process, answer);
       case NameInUse news -> name.onNameInUse(news);
       case AskCluster ask -> context.env().network().send(from, process, founding.answer(ask));
       case TellCluster answer -> context.peers().receive(answer);
-      case Grown news -> {
-        // The address may be another cluster's by now, whose node must not take the caller for a
-        // peer.
-        if (news.clusterId() == cluster.id()) {
-          roles.receive(from, process, news);
-        }
-      }
+
       default -> {
         if (from.equals(context.self())) {
           roles.receive(from, process, message);

@@ -24,11 +24,14 @@ public sealed interface IdentityMessage extends Message {
       long clusterId, List<Sighting> sightings, List<NodeId> wanted, boolean wantsReply)
       implements IdentityMessage {}
 
-  /** Tells whoever is at a founder's address that its ledger had several voters by this entry. */
-  record Grown(long clusterId, long groupIndex) implements IdentityMessage {}
-
   /** Asks one of several processes of a name for a sign of life. */
-  record WhoAreYou(long round, long clusterId) implements IdentityMessage {}
+  record WhoAreYou(long round, long clusterId) implements IdentityMessage {
+    /**
+     * For whoever is at a grown founder's address. That may be another cluster's node by now, which
+     * learns nothing from it.
+     */
+    public static final WhoAreYou TO_FOUNDER = new WhoAreYou(-1, 0);
+  }
 
   /**
    * Answers {@link WhoAreYou}.

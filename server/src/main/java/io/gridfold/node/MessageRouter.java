@@ -76,7 +76,11 @@ record MessageRouter(
           sequencer.receive(forLeader);
         }
       }
-      case IdentityMessage.Grown news -> revival.onGrown(from, news);
+      case IdentityMessage.ThisIs _ -> {
+        if (!registered) {
+          revival.onAtFoundersAddress(from, process);
+        }
+      }
       case ControlMessage.AskSeen _ -> revival.onAsk(from);
       case ControlMessage.TellSeen seen -> revival.onTell(from, seen);
 

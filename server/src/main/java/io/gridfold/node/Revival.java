@@ -1,14 +1,13 @@
 package io.gridfold.node;
 
 import io.gridfold.consensus.Consensus;
-import io.gridfold.consensus.Group;
 import io.gridfold.control.ControlMessage.AskSeen;
 import io.gridfold.control.ControlMessage.TellSeen;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.Admission;
-import io.gridfold.identity.IdentityMessage.Grown;
+import io.gridfold.identity.IdentityMessage.WhoAreYou;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LedgerMachine;
 import io.gridfold.ledger.NodeInfo;
@@ -97,7 +96,6 @@ final class Revival {
   private void callFounder() {
     Voters mapped = context.map().header().voters();
     if (mapped.founderAddress() instanceof String address
-        && mapped.raft() instanceof Group group
         && mapped.contains(context.self())
         && context.view().isRegistered()) {
       NodeId there =
@@ -106,15 +104,13 @@ final class Revival {
               .map(NodeInfo::id)
               .findFirst()
               .orElse(new NodeId(address));
-      context.send(there, new Grown(context.map().header().clusterId(), group.index()));
+      context.send(there, WhoAreYou.TO_FOUNDER);
     }
   }
 
-  /** A founder that has seeds hears of the growth in its roll call, and catches up. */
-  void onGrown(NodeId from, Grown news) {
-    if (isSole() && seeds().isEmpty() && news.groupIndex() > consensus.known().index()) {
-      keeper.condemn("node " + from + " has seen it gain more members");
-    }
+  /** A sole member stops when it hears this, in earlier releases too. */
+  void onAtFoundersAddress(NodeId node, long process) {
+    context.env().network().send(node, process, seen());
   }
 
   void onFound(Inventory inventory) {
@@ -139,16 +135,18 @@ final class Revival {
   }
 
   void onAsk(NodeId from) {
-    context.send(
-        from,
-        new TellSeen(
-            admission.knownClusterId(),
-            Math.max(context.view().cut(), found == null ? 0 : found.cut()),
-            consensus.known().index(),
-            found != null,
-            context.freshness().isInTouch(),
-            isVouched(),
-            context.view().furthestChain()));
+    context.send(from, seen());
+  }
+
+  private TellSeen seen() {
+    return new TellSeen(
+        admission.knownClusterId(),
+        Math.max(context.view().cut(), found == null ? 0 : found.cut()),
+        consensus.known().index(),
+        found != null,
+        context.freshness().isInTouch(),
+        isVouched(),
+        context.view().furthestChain());
   }
 
   /** A sole member's folder may be from before the others joined, and then they speak first. */

@@ -183,6 +183,22 @@ final class GrowthTest {
     scene.rig.history().check();
   }
 
+  /** So it is at another address, or if the cluster forgot it before it kept that address. */
+  @Test
+  @ExpectedToFail("it serves")
+  void norDoesItServeIfNoCallReachesIt() {
+    grow();
+    write();
+    scene.rig.cluster().unwatch(founder);
+    founder.setSeeds(List.of());
+    scene
+        .world
+        .network()
+        .setFilter((from, to, _) -> from.equals(founder.host()) == to.equals(founder.host()));
+    putBack(whileAlone, true);
+    assertFalse(scene.world.runUntil(founder::isReady, 20 * SECONDS), "it serves");
+  }
+
   @Test
   void aFolderWhoseCopyHasGrownElsewhereAsksItsSeedsThoughItsVoucherMatches() {
     stop(founder);
