@@ -428,6 +428,19 @@ class AdminCommandsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"member, 2", "member, 10", "member, 90", "leader, 2", "leader, 10", "leader, 90"})
+  void andAPlainOneSixSecondsAfterIt(String role, int seconds) {
+    Member stalled = rig.health().inLedger(role).getFirst();
+    world.runFor(SECONDS);
+    stalled.host().pause();
+    world.runFor(seconds * SECONDS);
+    stalled.host().resume();
+    world.runFor(6 * SECONDS);
+    await(stalled, node -> naming(node).delete("noise")).join();
+    assertEquals(List.of(), datasetsLater());
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whatLayAtAPausedNodeDropsNoLaterReadings(boolean deletes) {
     var late =

@@ -91,7 +91,7 @@ class CollapsesTest {
   @Test
   void theyDoOnSeveralSeeds() {
     IntPredicate holds = seed -> misses(Collapse.NEW_TILES_ON_SMALL_NODES, true, seed).isEmpty();
-    assertEquals(2, IntStream.rangeClosed(1, 6).filter(holds).limit(2).count());
+    assertEquals(4, IntStream.rangeClosed(1, 10).filter(holds).limit(4).count());
   }
 
   private static void assertMeetsItsGoals(Collapse collapse, boolean triggered) {

@@ -122,11 +122,13 @@ final class PairTest {
     leave();
     health.awaitPair(scene.world.nowNanos());
     List.of(leader, other).forEach(node -> node.host().reboot());
+    long dueNanos = scene.world.nowNanos() + 5 * SECONDS;
     assertTrue(scene.world.runUntil(() -> leader.isReady() || other.isReady(), 5 * SECONDS));
     for (Member node : List.of(leader, other)) {
       scene.write(node, scene.newReadings(5));
       scene.export(node);
     }
+    assertTrue(scene.world.nowNanos() <= dueNanos, "one serves late");
     health.await(() -> health.warns("still checking their files"), "the status does not say so");
     for (int i = 0; !leader.isReady() || !other.isReady(); i++) {
       assertTrue(leader.isReady() || other.isReady(), "neither is ready");

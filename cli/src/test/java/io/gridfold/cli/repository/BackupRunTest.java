@@ -54,10 +54,6 @@ class BackupRunTest {
   private long cut;
   private final BackupRig operator = new BackupRig();
 
-  BackupRunTest() {
-    operator.saysYes = true;
-  }
-
   @Test
   void aRunThatEndsAtAnyCallLosesNothingAndTheNextTopsItUp() throws IOException {
     Path top = dir;
@@ -260,7 +256,9 @@ class BackupRunTest {
     horizonMillis = 3 * HOUR + 1;
     backUp(4 * HOUR);
     assertEquals(Set.of(3L, 4L, 5L), restore());
+    operator.saysYes = true;
     backUp(0);
+    assertEquals(1, operator.questions);
     assertEquals(Set.of(5L), restore());
     horizonMillis = 0;
     backUp(0);

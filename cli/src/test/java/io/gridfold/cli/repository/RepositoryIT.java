@@ -135,6 +135,8 @@ class RepositoryIT {
     assertEquals(8 * 360, one.totals(0, "speed").get("count").asLong());
     assertHas("fetched again", ok(backup(three, fleet)));
     ok(restore(fleet, "--dry-run", "--merge"));
+    ok(restore(fleet, "--as=mended"));
+    assertEquals(export(three, "speed"), export(one, "mended"));
     ok(backup(three, fleet, "--full"));
     ok(restore(fleet, "--merge"));
     assertEquals(export(three, "speed"), export(one, "speed"));
@@ -413,7 +415,7 @@ class RepositoryIT {
     command.command().addAll(List.of(options));
     command.environment().keySet().removeIf(variable -> variable.startsWith("AWS_"));
     if (repository.contains(S3Store.SCHEME)) {
-      command.command().addAll(List.of("--endpoint=" + s3.endpoint(), "--region=us-east-1"));
+      command.command().add("--endpoint=" + s3.endpoint());
       command
           .environment()
           .putAll(
