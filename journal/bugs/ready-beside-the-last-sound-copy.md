@@ -6,9 +6,9 @@
 
 **Cause.** 0.5.0 left [that wait](ready-before-its-files-are-read.md) to the optional `--may-stop`.
 
-**Fix.** `control.FirstCheck` keeps a started node unready while a tile that it has yet to check or mend runs on only one other machine. It serves meanwhile. If both are checking, the earlier start is ready, until the other has finished. So a balancer has a node, and two ready nodes both have sound copies.
+**Fix.** `control.FirstCheck` keeps a started node unready while a tile that it has yet to check or mend runs on only one other machine. It serves meanwhile. If both are checking, the earlier start is ready, until the other has finished. So a balancer has a node.
 
-Waiting always would leave a cluster with few ready nodes after every power loss. What is left: if both restart, and a script looks only at the ready one before it empties the unready one, damage on the ready one is not yet known.
+Waiting always would leave a cluster with few ready nodes after every power loss. What is left: if both restart, the earlier start is ready though it may be damaged, and [for a moment both are](../checking-the-changed-tests-of-0.5.1.md).
 
 **Cost.** Such a node gets no clients from a balancer for about 80 minutes a terabyte.
 

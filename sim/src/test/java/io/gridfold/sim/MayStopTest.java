@@ -9,6 +9,7 @@ import io.gridfold.intake.IntakeMessage;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.SimDisk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,46 @@ class MayStopTest {
   }
 
   @Test
+  @ExpectedToFail("no sound copy is left")
+  void whenOneOfARestartedPairIsReadyTheOthersDiskMayGo() {
+    emptyTheLaterStartOfAPair(1, false);
+  }
+
+  /** Both are ready only for a moment, and only on some seeds. */
+  @Test
+  @ExpectedToFail("no sound copy is left")
+  void orWhenBothAreThoughTheDamagedOneStartedFirst() {
+    for (int seed = 1; seed <= 30; seed++) {
+      emptyTheLaterStartOfAPair(seed, true);
+    }
+  }
+
+  private void emptyTheLaterStartOfAPair(long seed, boolean awaitsBoth) {
+    startWithSlowCopies(seed);
+    Member damaged = scene.nodes().get(0);
+    Member emptied = scene.nodes().get(1);
+    stop(scene.nodes().get(2));
+    scene.rig.health().awaitPair(scene.world.nowNanos());
+    restartDamaged(damaged);
+    emptied.host().crash();
+    assertTrue(scene.world.runUntil(() -> damaged.isReady() || emptied.isReady(), 30 * SECONDS));
+    if (emptied.isReady()) {
+      // The sound one must be the later start.
+      emptied.host().crash();
+    }
+    assertTrue(
+        scene.world.runUntil(
+            () -> damaged.isReady() && (!awaitsBoth || emptied.isReady()), 120 * SECONDS));
+    empty(emptied);
+    scene.world.runFor(120 * SECONDS);
+    var outcomes = new ArrayList<Boolean>();
+    scene.rig.client().exportAll(emptied, outcomes::add);
+    scene.world.runFor(60 * SECONDS);
+    assertEquals(List.of(true), outcomes, "no sound copy is left");
+    scene.rig.history().check();
+  }
+
+  @Test
   @ExpectedToFail("both may stop")
   void norTwoThatAreAskedAboutAtOnce() {
     scene = new Scene(1, Scene.oneTile(), 3);
@@ -178,7 +219,11 @@ class MayStopTest {
   }
 
   private void startWithSlowCopies() {
-    scene = new Scene(1, Scene.oneTile().with("copyBytesPerSecond", 1L << 12), 3);
+    startWithSlowCopies(1);
+  }
+
+  private void startWithSlowCopies(long seed) {
+    scene = new Scene(seed, Scene.oneTile().with("copyBytesPerSecond", 1L << 12), 3);
     for (int i = 0; i < 40; i++) {
       scene.write(scene.nodes().get(1), scene.newReadings(20));
     }

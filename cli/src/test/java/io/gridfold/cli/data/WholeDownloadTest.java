@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.sun.net.httpserver.HttpServer;
+import io.gridfold.client.Gridfold;
+import io.gridfold.client.Query;
 import io.gridfold.input.CsvStream;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
@@ -16,6 +19,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,18 +45,7 @@ class WholeDownloadTest {
   @ParameterizedTest
   @ValueSource(strings = {"a.csv", "a.json.gz", "a.parquet"})
   void theCommandLeavesNoFile(String name, @TempDir Path dir) throws IOException {
-    String whole = export(100);
-    byte[] part = whole.substring(0, whole.lastIndexOf("\"two")).getBytes(UTF_8);
-    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    proxy.createContext(
-        "/",
-        exchange -> {
-          exchange.getResponseHeaders().add("Gridfold-Cut", "7");
-          exchange.sendResponseHeaders(200, part.length);
-          exchange.getResponseBody().write(part);
-          exchange.close();
-        });
-    proxy.start();
+    HttpServer proxy = startCuttingProxy();
     try {
       var command =
           CommandLine.populateCommand(
@@ -65,6 +58,39 @@ class WholeDownloadTest {
     } finally {
       proxy.stop(0);
     }
+  }
+
+  /** Expected to fail, so it counts as skipped. It fails once the promise holds. */
+  @Test
+  void theJavaClientThrows() throws IOException {
+    HttpServer proxy = startCuttingProxy();
+    var client = Gridfold.at(List.of("http://127.0.0.1:" + proxy.getAddress().getPort())).build();
+    try (var download = client.export(Query.of("a"))) {
+      var broken =
+          assertThrows(
+              AssertionError.class,
+              () -> assertThrows(IOException.class, download::readAllBytes),
+              "the known issue is gone");
+      abort("A known issue: " + broken.getMessage());
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  private static HttpServer startCuttingProxy() throws IOException {
+    String whole = export(100);
+    byte[] part = whole.substring(0, whole.lastIndexOf("\"two")).getBytes(UTF_8);
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("Gridfold-Cut", "7");
+          exchange.sendResponseHeaders(200, part.length);
+          exchange.getResponseBody().write(part);
+          exchange.close();
+        });
+    proxy.start();
+    return proxy;
   }
 
   private static String read(String csv) throws IOException {

@@ -4,10 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.gridfold.ledger.Dataset;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -77,6 +79,23 @@ class BackupFaultsTest extends BackupRig {
     }
     assertEquals(store.keys(".rows"), found.stream().limit(5).sorted().toList());
     assertEquals(found.subList(0, 5), found.subList(5, 10));
+  }
+
+  /** Expected to fail, so it counts as skipped. Each small object stands for one of 1 GiB. */
+  @Test
+  void oneBackupFindsAllDamageInALargeRepository() throws IOException {
+    IntStream.range(0, 5).forEach(day -> cluster.write("speed", day));
+    backUp(0);
+    store.keys(".rows").forEach(store::flip);
+    List<HourObject> objects = newest().objects().toList();
+    assertEquals(5, objects.size());
+    int scale = (int) ((1L << 30) / objects.getFirst().bytes());
+    long share = Scrub.shareOf(Collections.nCopies(5 * scale, objects.getFirst())) / scale;
+    int found =
+        Scrub.after(newest(), new Repository(store), objects, _ -> true, share).damage().size();
+    var broken =
+        assertThrows(AssertionError.class, () -> assertEquals(5, found), "the known issue is gone");
+    abort("A known issue: " + broken.getMessage());
   }
 
   @Test
