@@ -1,7 +1,7 @@
 # Checking the changed tests of 0.5.1
 
-An independent check read each edit since 2af1019c that changes or removes a line of a test, fixture, checker or planted bug. It asked whether the old one was wrong, and whether the new one is as strict.
-Verdicts are by reading, unless a run is named. Runs are of f44c6f35.
+An independent check read each edit from 2af1019c to 84c64a20 that changes or removes a line of a test, fixture, checker or planted bug. It asked whether the old one was wrong, and whether the new one is as strict.
+Verdicts are by reading, unless a run is named. The counts of seeds are of f44c6f35.
 
 ## A find: two ready nodes, and one sound copy
 
@@ -37,7 +37,7 @@ It is open, and no fix was tried. A node that knows of its damage should never b
 | `OutOfStepTest`, `SlowRoundsTest`, `TwoForksTest` | Their faults had to learn `TimedCut`. No other test matches on `TellCut` |
 | `FailingNodeTest`, `MendedFolderTest`, `FoundingTest` | They lost their marks, and are stricter |
 | `World`, `SimLoop`, `Cost` | A read that throws still fails the run. The new cost has the price 0, so no test of load sees it |
-| four planted bugs | Each plants the same fault in the changed code |
+| four planted bugs | Each plants the same fault in the changed code, and each was caught in a run |
 | the rest | New signatures, moved helpers and added cases. `stored-fields.txt` only gains lines |
 
 ## The arguments that no fix is possible
