@@ -53,7 +53,11 @@ final class JsonRow {
         && parser.currentToken() == JsonToken.VALUE_STRING) {
       char[] text = parser.getStringCharacters();
       int from = parser.getStringOffset();
-      draft.passUnread(parser.currentName(), text, from, from + parser.getStringLength());
+      int until = from + parser.getStringLength();
+      if (Hemispheres.of(text, from, until) != 0) {
+        // The whole path, since a key within a coordinate's object belongs to that.
+        draft.passUnread(parser.streamReadContext().pathAsPointer().toString(), text, from, until);
+      }
     }
     for (int won = fields; won != 0; won &= won - 1) {
       readField(Field.first(won), parser);

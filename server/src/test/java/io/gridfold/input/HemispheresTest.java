@@ -32,6 +32,17 @@ class HemispheresTest {
   }
 
   @Test
+  void unlessItsKeyIsWithinACoordinatesObject() {
+    String row =
+        """
+        {"sensor":"a","time":1799136000000,"value":7,\
+        "latitude":{"degrees":33,"bearing":"S"},"longitude":{"degrees":71,"bearing":"W"}}
+        """;
+    assertRefused(
+        1, "hemisphere", InputFormat.NDJSON, row, "lat=latitude.degrees", "lon=longitude.degrees");
+  }
+
+  @Test
   void aColumnOfAnyOtherNameMayBeOne() {
     for (String key : List.of("ew", "c7", "dir", "lon_heading", "LongitudeUnit", "community")) {
       ROWS.forEach(

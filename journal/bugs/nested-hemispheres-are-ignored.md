@@ -1,0 +1,11 @@
+# Hemispheres within a coordinate's object were ignored
+
+**Found by** an independent test of [the fix for winds](wind-and-flag-refuse-good-rows.md). No release had it.
+
+**How it showed.** `"latitude":{"degrees":33.03,"bearing":"S"}` was stored in the north, with 200.
+
+**Cause.** A key that is named for a bearing is not searched, unless its name ties it to a coordinate. For JSON that looked only at the last key.
+
+**Fix.** It looks at the whole path, which is worked out only for text that names a direction.
+
+**Test.** `HemispheresTest.unlessItsKeyIsWithinACoordinatesObject`.
