@@ -62,3 +62,7 @@ pq.write_table(PLAIN.slice(0, 0), "empty.parquet", store_schema=False)
 duckdb.sql("copy (select * replace (value::decimal(9, 3) as value) from PLAIN) to 'duckdb.parquet'")
 duckdb.sql("pragma add_parquet_key('key', '0123456789012345'); set force_mbedtls_unsafe = 'true'")
 duckdb.sql("copy PLAIN to 'encrypted.parquet' (encryption_config {footer_key: 'key'})")
+
+# The pictures' codec would refuse the file if they were read.
+pq.write_table(TYPES.select(range(5)).append_column("picture", [[b"1" * 40_000, b"2" * 40_000]]), "pictures.parquet",
+               compression={"picture": "brotli"})

@@ -31,6 +31,9 @@ import java.util.stream.IntStream;
 public final class ParquetInput implements AutoCloseable {
   private static final Pattern START = Pattern.compile("(?s)PAR[1E].*[\\p{Cntrl}&&\\S]");
 
+  /** With its share of the pages' headers. */
+  private static final long LONG_CELL_BYTES = 1_024;
+
   private record Column(int number, ColumnSchema schema, ColumnText text) {
     String name() {
       return schema.fieldPath().toString();
@@ -108,7 +111,7 @@ public final class ParquetInput implements AutoCloseable {
     var table = new TypedTable(names, options, clockMillis, batchRows, sink);
     List<Column> needed =
         IntStream.range(0, all.size())
-            .filter(at -> table.needs(at, ColumnText.isText(all.get(at))))
+            .filter(at -> table.needs(at, holdsShortText(all.get(at))))
             .mapToObj(at -> new Column(at, all.get(at), spelling(table, at, all.get(at))))
             .toList();
     needed.forEach(this::requireKnownCodec);
@@ -133,6 +136,17 @@ public final class ParquetInput implements AutoCloseable {
       throw unreadable(e);
     }
     table.end();
+  }
+
+  /**
+   * A column of pictures or documents holds no hemispheres, and searching it could fill the heap.
+   */
+  private boolean holdsShortText(ColumnSchema column) {
+    return ColumnText.isText(column)
+        && file.getFileMetaData().rowGroups().stream()
+            .map(group -> group.columns().get(column.columnIndex()).metaData())
+            .allMatch(chunk ->
+                chunk.totalUncompressedSize() <= LONG_CELL_BYTES * (chunk.numValues() + 1));
   }
 
   private static ColumnText spelling(TypedTable table, int number, ColumnSchema column) {

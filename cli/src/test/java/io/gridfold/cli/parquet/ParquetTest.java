@@ -123,6 +123,12 @@ class ParquetTest {
   }
 
   @Test
+  void aColumnOfPicturesIsNotRead() throws IOException {
+    read(sample("pictures"), "");
+    assertEquals(2, readings.size());
+  }
+
+  @Test
   void textOfAFixedLengthLosesItsPadding() throws IOException {
     read(sample("odd"), "sensor=padded hemispheres=none");
     assertEquals(List.of("ab" + FIRST, "abcd" + SECOND), readings);
