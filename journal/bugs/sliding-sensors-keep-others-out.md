@@ -18,6 +18,9 @@ The first attempt had only that, and the script still showed the bug, with half 
 
 Then all 37 writes got 200, and the reader 8 answers in 20 s.
 
+An independent test of this fix found that an idle node refused 20,000 roads for good, since their own lease counted against their tallies. So a client's first such lease is now an ordinary one.
+`aLoneRequestIsAnsweredThoughItsRegionsTakeHalfOfTheBudget` shows that.
+
 **Cost.** A series that would have been answered after more than 4.5 s gets 429. One client's tallies get half of the memory for requests.
 
 **Tests.** `TallyingTest.aLargeWriteIsParsedBeforeEvenItsOwnClientsSeriesEnd` and `aSeriesWhoseTimeIsUpIsRefused`.

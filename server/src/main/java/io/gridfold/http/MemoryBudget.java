@@ -17,6 +17,8 @@ final class MemoryBudget {
   /** Guarded by the queue's lock. */
   private final FairShares<Lease> leases = new FairShares<>();
 
+  private final FairShares<Lease> lastingLeases = new FairShares<>();
+
   MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
     spareBytes = limitBytes / 16;
@@ -49,7 +51,8 @@ final class MemoryBudget {
 
     /**
      * A further share for the same client, which its holder must give back. It is held for seconds,
-     * longer than a write waits for room, so it leaves free as much as the client holds.
+     * longer than a write waits for room, so any but a client's first leaves free as much as the
+     * client holds.
      */
     Lease lasting() {
       return new Lease(client, true);
@@ -114,7 +117,7 @@ final class MemoryBudget {
       long heldBytes = leases.heldBy(client) + newBytes - bytes();
       long smallBytes = limitBytes / 64;
       long reserveBytes =
-          lasting
+          lasting && lastingLeases.heldBy(client) > bytes()
               ? heldBytes
               : newBytes > smallBytes ? Math.max(heldBytes / 7, smallBytes) : heldBytes / 15;
       long largestBytes = Math.max(newBytes, leases.mostBesides(client));
@@ -124,6 +127,9 @@ final class MemoryBudget {
     @Override
     protected void onResized() {
       leases.put(this, client, bytes());
+      if (lasting) {
+        lastingLeases.put(this, client, bytes());
+      }
     }
   }
 }

@@ -134,6 +134,15 @@ class TallyingTest {
   }
 
   @Test
+  void aLoneRequestIsAnsweredThoughItsRegionsTakeHalfOfTheBudget() throws InterruptedException {
+    MemoryBudget.Lease regions = exchange("/").lease;
+    regions.resize(BUDGET_BYTES / 2);
+    var asked = ask("10m");
+    workUntil(asked::isDone);
+    assertEquals("1200", asked.resultNow().ofPlace().apply(0).extrasOf(1).getFirst());
+  }
+
+  @Test
   void aSeriesWhoseTimeIsUpIsRefused() throws InterruptedException {
     var late = ask("1s", -1);
     finish();
