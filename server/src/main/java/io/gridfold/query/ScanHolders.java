@@ -81,6 +81,9 @@ final class ScanHolders {
   }
 
   void note(NodeId node, int share, Outcome outcome) {
+    if (outcome == Outcome.BEHIND && replies.get(share).holding.contains(node)) {
+      return;
+    }
     Replies known = replies.get(share);
     known.holding.remove(node);
     known.outdated.remove(node);

@@ -56,7 +56,7 @@ public final class Scans {
 
   private static final class Paging {
     final Scannable version;
-    final boolean mayRepeat;
+    final boolean mayBeginAgain;
 
     /** Used by one heavy task at a time, while {@code reading}. */
     final SectionCursor cursor;
@@ -71,7 +71,7 @@ public final class Scans {
 
     Paging(Scannable version, ScanStart start) {
       this.version = version;
-      mayRepeat = start.scan().mayRepeat();
+      mayBeginAgain = !start.scan().mayRepeat() && start.scan().sensor() == null;
       cursor = new SectionCursor(version, start.scan(), start.boxes(), start.sectionRows());
     }
   }
@@ -144,8 +144,9 @@ public final class Scans {
     if (!(shares.get(ask.share().number()) instanceof Held held
         && held.lastCursor == ask.cursor()
         && held.paging instanceof Paging paging)) {
-      context.send(
-          from, ScanPage.lost(ask.call(), outcome == Outcome.DONE ? Outcome.ABSENT : outcome));
+      // Without its cursor it still holds the share, even of a tile that has left the map.
+      Outcome lost = shares.containsKey(ask.share().number()) ? Outcome.BEHIND : Outcome.ABSENT;
+      context.send(from, ScanPage.lost(ask.call(), outcome == Outcome.DONE ? lost : outcome));
     } else if (ask.page() == paging.number) {
       paging.lastCall = Math.max(paging.lastCall, ask.call());
       reply(from, paging);
@@ -224,7 +225,10 @@ public final class Scans {
     memory.setCursors(withCursors.size());
   }
 
-  /** A reader then begins its section again. One that would repeat its rows might never end. */
+  /**
+   * A reader then begins its section again. One that would repeat its rows might never end, and one
+   * sensor's sections may have more rows than it remembers.
+   */
   private void dropIdleCursors() {
     for (Held held : List.copyOf(withCursors)) {
       evictor.later();
@@ -232,7 +236,7 @@ public final class Scans {
           && context.nowNanos() - held.askedAtNanos > Tuning.SECONDS
           && held.paging instanceof Paging paging
           && !paging.reading
-          && !paging.mayRepeat) {
+          && paging.mayBeginAgain) {
         held.dropCursor();
       }
     }

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Export;
 import io.gridfold.api.Refusal;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Scan;
 import io.gridfold.reading.Selection;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.Reading;
@@ -18,6 +19,7 @@ import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
 import io.gridfold.store.SpilledVersion;
+import io.gridfold.tile.TileMessage.NextPage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -83,6 +85,60 @@ class SlowExportsTest {
       read.put(export, await(export::next).join().orElseThrow().rows().size());
     }
     read.forEach((export, first) -> assertEquals(rows, first + count(export)));
+  }
+
+  @Test
+  void soTheyDoThoughTheirDatasetIsDeleted() {
+    long rows = writeMany();
+    var read = new LinkedHashMap<Export, Integer>();
+    while (read.size() < 30) {
+      Export export = open();
+      read.put(export, await(export::next).join().orElseThrow().rows().size());
+    }
+    var service = node.service().orElseThrow();
+    var _ = await(() -> service.sentAfter(service.adminCut()).delete("speed")).join();
+    world.runFor(3 * SECONDS);
+    read.forEach((export, first) -> assertEquals(rows, first + count(export)));
+  }
+
+  /** Its sections can have more rows than its reader remembers, which would then break off. */
+  @Test
+  void oneSensorsExportKeepsItsCursorAmongThem() {
+    world = new World(1);
+    rig = Rig.start(world, settings.with("checkpointNanos", SECONDS), 1, 1);
+    node = rig.anyNode();
+    write(100);
+    long millis = world.nowMillis();
+    Batch batch =
+        rig.history()
+            .dataset("speed")
+            .newBatch(
+                IntStream.range(0, 8_000)
+                    .mapToObj(i -> new Reading("meter", millis, 1, 1, i))
+                    .toList());
+    rig.insist("a write", outcome -> rig.client().write(node, batch, outcome));
+    world.runFor(10 * SECONDS);
+    Scan ofMeter = Scan.ALL.ofSensor("meter");
+    Export own =
+        await(() -> node.service().orElseThrow().export("speed", List.of(Box.ALL), ofMeter)).join();
+    long first = await(own::next).join().orElseThrow().rows().size();
+    world
+        .network()
+        .setWrapper((_, message) -> {
+          assertFalse(
+              message instanceof NextPage ask
+                  && ask.cursor() > 0
+                  && ask.start() != null
+                  && ask.start().scan().sensor() != null,
+              "it began again");
+          return message;
+        });
+    for (int others = 0; others < 40; others++) {
+      var _ = await(open()::next);
+    }
+    world.runFor(3 * SECONDS);
+    assertTrue(first < 8_000);
+    assertEquals(8_000, first + count(own));
   }
 
   @Test
