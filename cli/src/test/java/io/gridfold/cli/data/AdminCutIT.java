@@ -19,11 +19,11 @@ class AdminCutIT {
       String shorter =
           shownFor(cluster, "-X PUT $URL/v1/datasets/speed/retention -d '{\"retention\":\"1d\"}'");
       Samples.assertHolds(3, cluster, 0, "speed");
-      shell(cluster, shorter + " -fsS");
+      carryOut(cluster, shorter);
       Samples.assertHolds(0, cluster, 0, "speed");
 
       String deletion = shownFor(cluster, "-X DELETE $URL/v1/datasets/speed");
-      shell(cluster, deletion + " -fsS");
+      carryOut(cluster, deletion);
       assertEquals(404, cluster.get(0, "/v1/datasets/speed/aggregate").statusCode());
 
       cluster.write(0, "speed", Samples.csv(0, 2));
@@ -44,9 +44,27 @@ class AdminCutIT {
     return shown;
   }
 
+  /** A busy machine may stall the node, whose 503 then asks for the request again. */
+  private static void carryOut(TestCluster cluster, String request) throws Exception {
+    Gridfold.await(
+        "a node that has not just stood still",
+        () -> {
+          Gridfold.Result result = run(cluster, request + " --fail-with-body -sS");
+          if (result.err().contains("error: 503") && result.out().contains("stood still")) {
+            return false;
+          }
+          result.succeeded();
+          return true;
+        });
+  }
+
   private static String shell(TestCluster cluster, String line) throws Exception {
+    return run(cluster, line).succeeded();
+  }
+
+  private static Gridfold.Result run(TestCluster cluster, String line) throws Exception {
     var command = new ProcessBuilder("sh", "-c", line + " --noproxy '*'");
     command.environment().put("URL", cluster.url(0));
-    return Gridfold.run(command, "").succeeded();
+    return Gridfold.run(command, "");
   }
 }
