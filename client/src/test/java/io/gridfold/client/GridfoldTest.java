@@ -142,6 +142,30 @@ class GridfoldTest {
     assertEquals(List.of("5", "6", "6", "9"), sent.subList(1, sent.size()));
   }
 
+  /** A starting node names admin cut 0 until it has caught up, which a fresh answer waits for. */
+  @Test
+  void aDeletionThatBeginsAtAStartingNodeIsNotOvertaken() throws IOException {
+    List<String> dates = new CopyOnWriteArrayList<>();
+    StubNode.Script caughtUp =
+        (exchange, request) -> {
+          String meantAt = exchange.getRequestHeaders().getFirst("Gridfold-Meant-At");
+          if (exchange.getRequestMethod().equals("DELETE")) {
+            dates.add(meantAt);
+          }
+          exchange.getResponseHeaders().add("Gridfold-Admin-Cut", "5");
+          boolean overtaken = meantAt != null && Integer.parseInt(meantAt) < 5;
+          (overtaken ? reply(412, "{}") : ACCEPT).answer(exchange, request);
+        };
+    Gridfold client = cluster(caughtUp).build();
+    nodes.get(0).readiness =
+        (exchange, request) -> {
+          exchange.getResponseHeaders().add("Gridfold-Admin-Cut", "0");
+          BUSY.answer(exchange, request);
+        };
+    client.request("DELETE", "/v1/datasets/speed", null);
+    assertEquals(List.of("5"), dates);
+  }
+
   @Test
   void aWriteOutlastsAnyNumberOfDeletionsOfOtherDatasets() throws IOException {
     var calls = new AtomicInteger();
