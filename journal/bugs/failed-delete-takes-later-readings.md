@@ -12,6 +12,6 @@
 
 **Cost.** One more entry, often one more request, and 6 s for a failure.
 
-**What is left.** A plain client's request that is held outside a paused process. A leader whose two clocks both stand still. A cluster in which a node still runs 0.5.0, as an independent test showed. That node gives the request a fresh cut when it wakes, so no newer leader can tell.
+**What is left.** A plain client's request that is held outside a paused process: `aPlainDeletionThatAProxyHeldDropsNoLaterReadings` shows it, and is expected to fail. A leader whose two clocks both stand still. A cluster in which a node still runs 0.5.0, as an independent test showed. That node gives the request a fresh cut when it wakes, so no newer leader can tell.
 
 **Test.** `AdminCommandsTest.whatLayAtAPausedNodeDropsNoLaterReadings` and the two after it. `soDoesADeletionJustAfterAStall` asserted the old limit, and now sends the header. `SalvageTest.aChangeThatWasNeverCommittedDropsNothing` now lets the empty entry pass before it cuts the leader off. Both forms of the script hold.

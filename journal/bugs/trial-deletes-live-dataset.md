@@ -12,6 +12,6 @@
 
 **Cost.** Three messages at level 2. Two old disks that have both missed a start no longer heal from the third by themselves.
 
-**What is left.** In a pair this is just what one old disk gives, which must heal. A trial on 0.5.0 sends no such greeting.
+**What is left.** In a pair this is just what one old disk gives, which must heal. `aTrialsFolderDoesNotReplaceTheHistoryOfAPair` shows it, and is expected to fail. A trial on 0.5.0 sends no such greeting.
 
 **Test.** `EarlyTrialTest`, of whose seven cases six fail without the fix. The script holds.

@@ -475,6 +475,18 @@ class AdminCommandsTest {
     await(slow, node -> expiring(node).delete("noise")).join();
   }
 
+  /** With no {@code Gridfold-Meant-At}, it looks just like one that was sent a moment ago. */
+  @Test
+  @ExpectedToFail("the deletion took a later reading")
+  void aPlainDeletionThatAProxyHeldDropsNoLaterReadings() {
+    Changes sent = naming(slow.service().orElseThrow());
+    world.runFor(60 * SECONDS);
+    await(quick, node -> node.write("noise", oneRow())).join();
+    var _ = await(slow, _ -> sent.delete("noise"));
+    assertEquals(UNTOUCHED, datasetsLater(), "the deletion took a later reading");
+    assertEquals(1, count());
+  }
+
   @Test
   void whatComesByAConnectionFromBeforeADeletionDoesNotUndoIt() {
     var old =

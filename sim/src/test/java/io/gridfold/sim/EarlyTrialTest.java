@@ -22,7 +22,7 @@ final class EarlyTrialTest {
   @ParameterizedTest
   @CsvSource({"0, 0", "1, 0", "2, 100", "0, 2100"})
   void theOthersGoOnAndItIsSetAside(int stricken, int cuts) {
-    Member node = startWithATrialsFolder(stricken, cuts, false);
+    Member node = startWithATrialsFolder(scene, stricken, cuts, false);
     scene.assertServe(scene.nodes);
     scene.health.await(() -> scene.health.warns(node.name() + " has set aside"), "no warning");
     scene.write(node, LIVE);
@@ -33,7 +33,7 @@ final class EarlyTrialTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void afterARebootTheyWaitUntilItIsEmptied(int stricken) {
-    Member node = startWithATrialsFolder(stricken, 0, true);
+    Member node = startWithATrialsFolder(scene, stricken, 0, true);
     assertAllWaitOver(node);
     node.host().crash();
     node.host().disk().wipe();
@@ -55,7 +55,22 @@ final class EarlyTrialTest {
     scene.assertServe(scene.nodes);
   }
 
-  private Member startWithATrialsFolder(int stricken, int cuts, boolean reboot) {
+  /** The sound member takes its own folder for an old disk. Waiting would keep the promise too. */
+  @Test
+  @ExpectedToFail("answers from the trial's history")
+  void aTrialsFolderDoesNotReplaceTheHistoryOfAPair() {
+    var pair = new ForkScene(1, 2);
+    startWithATrialsFolder(pair, 1, 0, false);
+    Member sound = pair.nodes.getFirst();
+    for (int second = 0; second < 30; second++) {
+      pair.world.runFor(SECONDS);
+      pair.sum(sound)
+          .ifPresent(sum -> assertEquals(pair.due, sum, "it answers from the trial's history"));
+    }
+  }
+
+  private static Member startWithATrialsFolder(
+      ForkScene scene, int stricken, int cuts, boolean reboot) {
     scene.nodes.forEach(scene::stop);
     var trial = scene.runTrial(cuts);
     scene.nodes.forEach(node -> node.host().stop(reboot));
