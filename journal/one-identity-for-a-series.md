@@ -24,7 +24,7 @@ A restore with a read-only key leaves no note. So a new cluster's `speed` may be
 | Only those with a note | Revives a deleted dataset after every read-only restore |
 | A record in the ledger | Exact, but needs a stored field that outlives its dataset. Not built |
 | Also those whose oldest readings the dataset has | Built first. It missed a restore with `--from`, as `BackupRunTest` showed |
-| **Also those that share a reading with it, in the first or last hour that both have** | Chosen. A feed that replays old readings can pass for a restore. A deletion then takes the older series out of a plain restore, and with no `--keep` out of the repository, as it always did in 0.5.0 |
+| **Also those that share a reading with it, in the first or last hour that both have** | Chosen. A feed that replays old readings can pass for a restore. A deletion then takes the older series out of a plain restore, but [not out of the repository](bugs/resent-reading-drops-archive.md) |
 
 ## A copy for study includes deleted series
 

@@ -51,6 +51,7 @@ final class RepositoryReadings implements SavedReadings {
   private final AtomicLong rowsRead = new AtomicLong();
   private volatile long rowsToRead;
   private int damaged;
+  private boolean isNoted;
 
   /** With no {@code ids}, a deleted dataset's series are loaded only into a copy for study. */
   RepositoryReadings(
@@ -161,8 +162,50 @@ final class RepositoryReadings implements SavedReadings {
 
   @Override
   public void onTargets(Gridfold cluster, Map<String, String> ids) {
+    try {
+      note(cluster, ids, chosen, false);
+      isNoted = true;
+    } catch (IOException | GridfoldException e) {
+      Progress.say(
+          "The restore goes on unrecorded, so back this cluster up before you delete any of its datasets: "
+              + e.getMessage());
+    }
+  }
+
+  @Override
+  public void onLoaded(Gridfold cluster, Map<String, String> ids) {
+    if (!isNoted || damaged > 0) {
+      return;
+    }
+    try {
+      note(cluster, ids, chosen.stream().filter(this::isWithinTimes).toList(), true);
+    } catch (IOException | GridfoldException e) {
+      Progress.say(
+          "The end of the restore is unrecorded, so the repository may keep its readings for longer: "
+              + e.getMessage());
+    }
+  }
+
+  private boolean isWithinTimes(Series series) {
+    TimeRange times = choice.times();
+    return series.objects().stream()
+        .allMatch(one ->
+            one.startMillis() >= times.fromMillis() && one.untilMillis() <= times.toMillis());
+  }
+
+  /** Whether a dataset that was merged into has a shorter retention than the saved one. */
+  private boolean keepsLess(Service.DatasetInfo target) {
+    return target.retentionMillis() > 0
+        && datasets.stream()
+            .filter(saved -> saved.name().equals(target.name()))
+            .anyMatch(saved ->
+                saved.retentionMillis() == 0 || saved.retentionMillis() > target.retentionMillis());
+  }
+
+  private void note(Gridfold cluster, Map<String, String> ids, List<Series> some, boolean whole)
+      throws IOException {
     List<Series> restored =
-        chosen.stream()
+        some.stream()
             .filter(one -> choice.takes(one.name()) && ids.containsKey(one.name()))
             .toList();
     if (restored.isEmpty()) {
@@ -170,17 +213,19 @@ final class RepositoryReadings implements SavedReadings {
     }
     try (var least = cluster.download("/v1/backup?part=" + new Hours(1, Hours.MOST_PARTS))) {
       Service.Catalog catalog = BackupReader.ofPart(least).catalog();
-      repository.noteRestore(
-          cluster.clusterId().orElse(""),
-          catalog,
-          restored.stream()
-              .filter(
-                  one -> String.valueOf(catalog.ids().get(one.name())).equals(ids.get(one.name())))
-              .toList());
-    } catch (IOException | GridfoldException e) {
-      Progress.say(
-          "The restore goes on unrecorded, so back this cluster up before you delete any of its datasets: "
-              + e.getMessage());
+      Set<String> filled =
+          catalog.datasets().stream()
+              .filter(target -> !whole || !keepsLess(target))
+              .map(Service.DatasetInfo::name)
+              .filter(name -> String.valueOf(catalog.ids().get(name)).equals(ids.get(name)))
+              .collect(Collectors.toSet());
+      String id = cluster.clusterId().orElse("");
+      List<Series> noted = restored.stream().filter(one -> filled.contains(one.name())).toList();
+      if (whole) {
+        repository.noteRestore(id, catalog, noted);
+      } else {
+        repository.noteRestoreBegun(id, catalog, noted);
+      }
     }
   }
 

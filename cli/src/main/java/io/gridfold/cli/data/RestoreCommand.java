@@ -139,12 +139,14 @@ public final class RestoreCommand implements Callable<Integer> {
         made.requireSame(plan.datasets(), checked);
         requireRetentions(missing, made);
         var packer = new Packer(uploader, made::id);
-        saved.onTargets(
-            client, plan.datasets().stream().collect(Collectors.toMap(name -> name, made::id)));
+        Map<String, String> ids =
+            plan.datasets().stream().collect(Collectors.toMap(name -> name, made::id));
+        saved.onTargets(client, ids);
         saved.load(packer, made);
         packer.flush();
         list(client).requireSame(plan.datasets(), made);
         uploader.requireSomeStored();
+        saved.onLoaded(client, ids);
         Progress.say("Restored " + progress.summary() + uploader.expiredNote() + ".");
       } catch (GridfoldException | BadInputException e) {
         throw new IOException(

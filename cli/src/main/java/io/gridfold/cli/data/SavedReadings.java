@@ -17,6 +17,9 @@ interface SavedReadings {
   /** Hears which datasets of which cluster are about to be filled. */
   default void onTargets(Gridfold cluster, Map<String, String> ids) {}
 
+  /** The same, once the cluster has acknowledged all that was loaded. */
+  default void onLoaded(Gridfold cluster, Map<String, String> ids) {}
+
   /** Hands every reading to the packer, but perhaps not those before their datasets' horizons. */
   void load(Packer packer, Listing cluster) throws IOException;
 

@@ -173,14 +173,21 @@ public final class BackupRun {
     for (Series series : all) {
       Predicate<Series> isSame = other -> other.id().equals(series.id());
       if (series.deleted() && base.series().stream().filter(isSame).noneMatch(Series::deleted)) {
-        lines.add(
-            (kept.stream().anyMatch(isSame)
-                    ? "%1$s was deleted. The repository keeps what --keep covers of it, until a backup is given --purge %1$s."
-                    : "%s was deleted, so only the earlier backups hold it.")
-                .formatted(series.name()));
+        lines.add(wordsFor(series, kept.stream().anyMatch(isSame)).formatted(series.name()));
       }
     }
     lines.forEach(notes);
+  }
+
+  private static String wordsFor(Series deleted, boolean stays) {
+    if (!stays) {
+      return "%s was deleted, so only the earlier backups hold it.";
+    }
+    return deleted.fate() == Series.Fate.SET_ASIDE
+        ? "The deleted %1$s may never have had all the older readings of that name. Those stay until a backup is given --purge %1$s, and restore loads them with --series "
+            + deleted.id()
+            + "."
+        : "%1$s was deleted. The repository keeps what --keep covers of it, until a backup is given --purge %1$s.";
   }
 
   /** Each part as far as an earlier run has brought it. */

@@ -70,11 +70,11 @@ final class Consent {
             .toList();
   }
 
-  /** The deleted series of a name. Failing those, a lost cluster's that this one has not got. */
+  /** The deleted series of a name. If no dataset has the name, a lost cluster's too. */
   private static List<Series> toPurge(String name, List<Series> all, ClusterState state) {
     List<Series> named = all.stream().filter(series -> series.name().equals(name)).toList();
-    List<Series> deleted = named.stream().filter(Series::deleted).toList();
-    List<Series> chosen = deleted.isEmpty() && state.named(name) == null ? named : deleted;
+    List<Series> chosen =
+        state.named(name) == null ? named : named.stream().filter(Series::deleted).toList();
     if (chosen.isEmpty()) {
       throw new IllegalArgumentException(
           "--purge takes a deleted dataset, and the newest backup has none named " + name);

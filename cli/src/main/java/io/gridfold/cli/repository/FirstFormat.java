@@ -24,21 +24,24 @@ record FirstFormat(
       long retentionMillis,
       String tags,
       int lastFall,
-      List<OldObject> objects) {}
+      List<OldObject> objects) {
+    Sighting source() {
+      return new Sighting(cluster, savedAt, id, lastFall);
+    }
+  }
 
   record OldObject(String key, long hour, long bytes, long rows, long fromMillis) {}
 
-  /** A restore's note, with the ids of the datasets that it filled, by their names. */
+  /** A restore's note, with the ids of the datasets that it began to fill, by their names. */
   record Restore(Moment at, Map<String, String> ids) {
     /** It filled them from the series of those names, but not from one that was begun later. */
-    Optional<Sighting> holderOf(Series series, String cluster) {
+    Optional<Sighting> targetOf(Series series, String cluster) {
       Sighting source = series.source();
       return Optional.ofNullable(ids.get(series.name()))
           .map(Integer::parseInt)
           .filter(id -> !source.cluster().equals(cluster) || source.id() <= id)
           .filter(_ -> series.id().startsWith(MARK))
-          // It does not say which falls came before it, so none counts against the series.
-          .map(id -> new Sighting(cluster, at, id, Integer.MAX_VALUE));
+          .map(id -> new Sighting(cluster, at, id, 0));
     }
   }
 
@@ -51,14 +54,21 @@ record FirstFormat(
     for (OldSeries old : series) {
       // Two histories of one cluster may have the same dataset.
       String dataset = old.cluster + "/" + old.id + "/" + old.name;
-      var source = new Sighting(old.cluster, old.savedAt, old.id, old.lastFall);
+      // That release took all series of one name for one dataset.
+      List<Sighting> kin =
+          series.stream()
+              .skip(all.size())
+              .filter(one -> one.name.equals(old.name))
+              .map(OldSeries::source)
+              .toList();
       all.add(
           new Series(
               MARK + Series.idFrom(dataset + "/" + seen.merge(dataset, 1, Integer::sum)),
               old.name,
-              source,
-              List.of(source),
-              false,
+              old.source(),
+              List.of(),
+              kin,
+              Series.Fate.LIVING,
               old.retentionMillis,
               old.tags,
               old.objects.stream()

@@ -36,6 +36,10 @@ record Keeping(long keepMillis, Set<String> purged, long nowMillis) {
   }
 
   private Series trim(Series series, ClusterState state, long clusterMillis) {
+    if (series.fate() == Series.Fate.SET_ASIDE) {
+      return trim(
+          series, _ -> Math.min(ownHorizon(series, clusterMillis), uncoveredBefore(clusterMillis)));
+    }
     if (series.deleted()) {
       return trim(series, _ -> uncoveredBefore(clusterMillis));
     }
@@ -45,13 +49,11 @@ record Keeping(long keepMillis, Set<String> purged, long nowMillis) {
     }
     long timeMillis = timeBy(dataset).orElse(clusterMillis);
     if (!(series.holderIn(state) instanceof Sighting holder)) {
-      // A dataset that only has its name cannot shorten its retention.
-      long ownMillis = series.retentionMillis() == 0 ? 0 : timeMillis - series.retentionMillis();
-      long droppedMillis = Math.min(ownMillis, dataset.horizonMillis());
+      // A dataset that may never have had all of it cannot shorten its retention.
+      long droppedMillis = Math.min(ownHorizon(series, timeMillis), dataset.horizonMillis());
       return trim(series, _ -> Math.min(droppedMillis, uncoveredBefore(timeMillis)));
     }
-    boolean isSource =
-        holder.cluster().equals(series.source().cluster()) && holder.id() == series.source().id();
+    boolean isSource = holder.hasIdOf(series.source());
     return trim(
         series,
         object -> {
@@ -67,6 +69,10 @@ record Keeping(long keepMillis, Set<String> purged, long nowMillis) {
             .map(object -> object.keptFrom(fromMillis.applyAsLong(object)))
             .filter(object -> object.fromMillis() < object.untilMillis())
             .toList());
+  }
+
+  private static long ownHorizon(Series series, long timeMillis) {
+    return series.retentionMillis() == 0 ? 0 : timeMillis - series.retentionMillis();
   }
 
   /** Both this machine and the cluster must call a reading old, so one wrong clock drops none. */

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -41,7 +42,7 @@ final class Lineage {
     this.repository = repository;
     this.state = state;
     var restores = repository.restores(state.cluster, notes);
-    judged = last.series().stream().map(one -> one.judgedBy(state, restores.apply(one))).toList();
+    judged = judge(last.series().stream().map(restores).toList());
   }
 
   /** The last backup's series, each marked as deleted or not. */
@@ -74,12 +75,36 @@ final class Lineage {
         all.add(older);
       } else if (!namesake.id().equals(older.id())) {
         boolean inherits =
-            !older.deleted() && older.holderIn(state) == null && sharesReadings(namesake, older);
-        all.add(inherits ? older.judgedBy(state, List.of(namesake.source())) : older);
+            !older.deleted() && !older.livesIn(state) && sharesReadings(namesake, older);
+        all.add(inherits ? older.withKin(List.of(namesake.source())) : older);
       }
     }
     all.addAll(current.values());
-    return all;
+    return judge(all);
+  }
+
+  private List<Series> judge(List<Series> all) {
+    Map<String, List<Series>> byName = all.stream().collect(Collectors.groupingBy(Series::name));
+    return all.stream()
+        .map(
+            one -> one.deleted() ? one : withHeirs(one, byName.getOrDefault(one.name(), List.of())))
+        .map(one -> one.judgedBy(state))
+        .toList();
+  }
+
+  /**
+   * A dataset that stands for a series also stands for those that the series' source stood for,
+   * though their readings may have expired long before it was made.
+   */
+  private static Series withHeirs(Series series, List<Series> namesakes) {
+    List<Sighting> known = series.datasets().toList();
+    List<Sighting> heirs =
+        namesakes.stream()
+            .filter(other -> known.stream().anyMatch(other.source()::hasIdOf))
+            .flatMap(Series::datasets)
+            .filter(one -> known.stream().noneMatch(one::hasIdOf))
+            .toList();
+    return heirs.isEmpty() ? series : withHeirs(series.withKin(heirs), namesakes);
   }
 
   /**

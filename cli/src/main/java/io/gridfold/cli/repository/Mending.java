@@ -41,20 +41,26 @@ record Mending(Map<String, DamagedObjectException> damage, Consumer<String> note
         (series, object) ->
             state.find(series.source()) instanceof Service.DatasetInfo dataset
                 && isReplaced(
-                    object, dataset, fetched.getOrDefault(series.source().id(), List.of())),
+                    object, series, dataset, fetched.getOrDefault(series.source().id(), List.of())),
         "Its readings were fetched again.");
   }
 
-  private static boolean isReplaced(
-      HourObject object, Service.DatasetInfo dataset, List<HourObject> fetched) {
-    long rows =
-        fetched.stream()
-            .filter(one -> one.hour() == object.hour())
-            .mapToLong(HourObject::rows)
-            .sum();
-    // A cluster also lacks readings whose loss was accepted, which only their number shows.
-    return object.keptFromMillis() >= ClusterState.droppedBefore(dataset, object.lastFall())
-        && (object.fromMillis() > 0 || rows >= object.rows());
+  private boolean isReplaced(
+      HourObject object, Series series, Service.DatasetInfo dataset, List<HourObject> fetched) {
+    long rows = rowsIn(fetched, object.hour());
+    long savedRows = rowsIn(series.objects(), object.hour()) - rows;
+    // A cluster also lacks readings whose loss was accepted, which only their number shows. The
+    // hour's other readings can hide that, so one that may be sound goes only if none is missing.
+    boolean areEnough =
+        damageOf(object).mayPass()
+            ? rows >= savedRows
+            : object.fromMillis() > 0 || rows >= object.rows();
+    return areEnough
+        && object.keptFromMillis() >= ClusterState.droppedBefore(dataset, object.lastFall());
+  }
+
+  private static long rowsIn(List<HourObject> objects, long hour) {
+    return objects.stream().filter(one -> one.hour() == hour).mapToLong(HourObject::rows).sum();
   }
 
   /** Gives up all the damaged objects. */

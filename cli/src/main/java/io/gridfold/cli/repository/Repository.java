@@ -16,15 +16,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -56,8 +55,19 @@ public final class Repository implements Closeable {
       Pattern.compile(
           "(?:manifests/|parts/|sweeps/|readings/[\\w.-]+/[-\\d]+/\\d\\dT\\d\\d-)(\\d{8})(?:-\\w+)?\\.(?:rows|json\\.gz(?:\\.\\w+\\.part)?)");
 
-  /** The datasets that a restore has filled, by the ids of the series that it filled them from. */
-  private record Restore(Map<String, Sighting> holders) {}
+  /**
+   * A restore's note.
+   *
+   * @param holders the datasets that it fills, by the ids of the series that it fills them from
+   * @param whole whether it has loaded all of those series
+   */
+  private record Restore(Map<String, Sighting> holders, boolean whole) {
+    Series addTo(Series series) {
+      List<Sighting> targets =
+          holders.get(series.id()) instanceof Sighting one ? List.of(one) : List.of();
+      return whole ? series.withHolders(targets) : series.withKin(targets);
+    }
+  }
 
   /** Another run has taken a backup's number. */
   static final class OvertakenException extends IOException {
@@ -229,8 +239,19 @@ public final class Repository implements Closeable {
         toBytes(value));
   }
 
-  /** Records which of a cluster's datasets, being the ones of their names, some series fill. */
+  /** Records that a cluster's datasets of their names are about to get readings of some series. */
+  public void noteRestoreBegun(String cluster, Service.Catalog catalog, List<Series> restored)
+      throws IOException {
+    note(cluster, catalog, restored, false);
+  }
+
+  /** Records that they have got all of them. */
   public void noteRestore(String cluster, Service.Catalog catalog, List<Series> restored)
+      throws IOException {
+    note(cluster, catalog, restored, true);
+  }
+
+  private void note(String cluster, Service.Catalog catalog, List<Series> restored, boolean whole)
       throws IOException {
     var state = new ClusterState(cluster, catalog);
     var holders = new TreeMap<String, Sighting>();
@@ -240,13 +261,13 @@ public final class Repository implements Closeable {
       }
     }
     store.putIfAbsent(
-        RESTORES + "/" + cluster + "/" + randomName() + JSON_END, toBytes(new Restore(holders)));
+        RESTORES + "/" + cluster + "/" + randomName() + JSON_END,
+        toBytes(new Restore(holders, whole)));
   }
 
-  /** For each series, the datasets of a cluster that it was restored into. */
-  Function<Series, List<Sighting>> restores(String cluster, Consumer<String> onDamage)
-      throws IOException {
-    var restores = new ArrayList<Function<Series, Optional<Sighting>>>();
+  /** Adds to a series the datasets of a cluster that it was restored into. */
+  UnaryOperator<Series> restores(String cluster, Consumer<String> onDamage) throws IOException {
+    var restores = new ArrayList<UnaryOperator<Series>>();
     for (String key : store.list(RESTORES + "/" + cluster).keySet()) {
       try {
         if (key.endsWith(JSON_END)) {
@@ -256,16 +277,21 @@ public final class Repository implements Closeable {
         onDamage.accept(e.getMessage() + ". This note of a restore is passed over.");
       }
     }
-    return series -> restores.stream().flatMap(one -> one.apply(series).stream()).toList();
+    return series -> {
+      Series noted = series;
+      for (UnaryOperator<Series> restore : restores) {
+        noted = restore.apply(noted);
+      }
+      return noted;
+    };
   }
 
-  private static Function<Series, Optional<Sighting>> restore(String cluster, JsonNode note) {
+  private static UnaryOperator<Series> restore(String cluster, JsonNode note) {
     if (!note.has("holders")) {
       var old = JSON.treeToValue(note, FirstFormat.Restore.class);
-      return series -> old.holderOf(series, cluster);
+      return series -> series.withKin(old.targetOf(series, cluster).stream().toList());
     }
-    Map<String, Sighting> holders = JSON.treeToValue(note, Restore.class).holders;
-    return series -> Optional.ofNullable(holders.get(series.id()));
+    return JSON.treeToValue(note, Restore.class)::addTo;
   }
 
   /** What tries at a backup have finished, but for those of the first format. */

@@ -13,7 +13,8 @@ import java.util.stream.Collectors;
 
 /**
  * The series of one name that a restore makes one dataset of. Where they disagree, about the
- * retention, a tag or a reading's tags, the newest has its way.
+ * retention, a tag or a reading's tags, the newest has its way. One that declared no tags has no
+ * say about them.
  */
 public final class SavedDataset {
   /**
@@ -27,6 +28,9 @@ public final class SavedDataset {
   /** The newest hour first, and its lowest layer. */
   public static final Comparator<Item> ORDER =
       Comparator.comparingLong((Item item) -> -item.object.hour()).thenComparingInt(Item::layer);
+
+  private static final Comparator<Series> PRECEDENCE =
+      Comparator.comparing(Series::deleted).thenComparing(series -> series.tags().isEmpty());
 
   /** Objects that agree in this cannot have one reading with different tags. */
   private record Origin(String series, int backup, int lastFall) {}
@@ -54,8 +58,7 @@ public final class SavedDataset {
     tags = Tags.parse(newest.tags());
     boolean isTagged = all.stream().anyMatch(series -> !series.tags().isEmpty());
     var layers = new HashMap<Long, Layer>();
-    for (Series series :
-        all.reversed().stream().sorted(Comparator.comparing(Series::deleted)).toList()) {
+    for (Series series : all.reversed().stream().sorted(PRECEDENCE).toList()) {
       Tags own = Tags.parse(series.tags());
       List<HourObject> objects = series.objects().reversed().stream().filter(wanted).toList();
       for (HourObject object : objects) {

@@ -6,4 +6,9 @@ package io.gridfold.cli.repository;
  *
  * @param lastFall the number of the last fall of its horizon by then
  */
-public record Sighting(String cluster, Moment at, int id, int lastFall) {}
+public record Sighting(String cluster, Moment at, int id, int lastFall) {
+  /** Within one history, that makes them the same dataset. */
+  boolean hasIdOf(Sighting other) {
+    return cluster.equals(other.cluster) && id == other.id;
+  }
+}

@@ -1,14 +1,18 @@
 package io.gridfold.cli.repository;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.repository.MadeUpCluster.Reading;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of the readings that only a repository holds. */
@@ -166,6 +170,129 @@ class ArchiveTest extends BackupRig {
     store.objects.put(store.keys("restores/").getFirst(), new byte[3]);
     backUp(0);
     assertRemadeDatasetGetsNothing();
+  }
+
+  @Test
+  void norAfterTwoSuchRestoresWhenTheFirstClustersReadingsHaveExpired() throws IOException {
+    outliveARestoreThatLeftNoNote();
+    cluster = new MadeUpCluster();
+    restore("speed", false);
+    backUp(400);
+    cluster.delete("speed");
+    cluster.write("speed", 0);
+    backUp(400);
+    assertEquals(cluster.readings(), restorable());
+    saysYes = true;
+    assertTrue(backUp(400, false, "speed"));
+    assertEquals(cluster.readings().keySet(), kept());
+  }
+
+  private void outliveARestoreThatLeftNoNote() throws IOException {
+    cluster.write("speed", 100);
+    backUp(400);
+    cluster = new MadeUpCluster();
+    restore("speed", false);
+    backUp(400);
+    cluster.write("speed", 1);
+    cluster.retain("speed", 30);
+    backUp(400);
+  }
+
+  @Test
+  void aDeletionReachesEverySeriesOfThatNameInTheFirstFormat() {
+    cluster.write("speed", 1);
+    Moment at = Moment.of(cluster.catalog());
+    List<FirstFormat.OldSeries> series =
+        Stream.of("lost", cluster.id)
+            .map(id -> new FirstFormat.OldSeries(id, at, 1, "speed", 0, "", 0, List.of()))
+            .toList();
+    cluster.delete("speed");
+    var state = new ClusterState(cluster.id, cluster.catalog());
+    Manifest manifest =
+        new FirstFormat(1, cluster.id, at.cut(), at.writer(), "", 0, series).asManifest(1);
+    assertEquals(
+        List.of(true, true),
+        manifest.series().stream().map(one -> one.judgedBy(state).deleted()).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aDatasetThatHadOnlySomeOfALostClustersReadingsDropsNone(boolean restored, boolean deleted)
+      throws IOException {
+    old = cluster.write("speed", 100);
+    recent = cluster.write("speed", 1);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    cluster.store(recent, 0);
+    if (restored) {
+      new Repository(store).noteRestoreBegun(cluster.id, cluster.catalog(), newest().series());
+    } else {
+      backUp(0);
+    }
+    if (deleted) {
+      cluster.delete("speed");
+    } else {
+      cluster.retain("speed", 7);
+    }
+    backUp(0);
+    cluster = new MadeUpCluster();
+    backUp(0);
+    assertEquals(Set.of(old, recent), kept());
+  }
+
+  @Test
+  void theRetentionOfOlderFoldersSparesWhatTheClusterLost() throws IOException {
+    cluster.retain("speed", 30);
+    backUp(0);
+    MadeUpCluster older = cluster.copy();
+    cluster.retain("speed", 0);
+    old = cluster.write("speed", 100);
+    backUp(0);
+    cluster = older;
+    backUp(0);
+    assertEquals(Set.of(old), restorable().keySet());
+  }
+
+  @Test
+  void anHoursOtherReadingsDoNotReplaceAnUnreadableOnlyCopy() throws IOException {
+    old = cluster.write("speed", 1);
+    backUp(400);
+    String unreadable = store.keys(".rows").getFirst();
+    cluster.lose(old);
+    recent = cluster.write("speed", 1);
+    store.fault =
+        (verb, key) -> {
+          if (verb.equals("read") && key.equals(unreadable)) {
+            throw new IOException("Permission denied");
+          }
+        };
+    assertFalse(backUp(400, false));
+    store.fault = MemoryStore.Fault.NONE;
+    backUp(400);
+    assertEquals(Set.of(old, recent), restorable().keySet());
+  }
+
+  @Test
+  void aNamesakeWithNoTagsStripsNone() throws IOException {
+    cluster.declare("speed", "class:truck");
+    recent = cluster.write("speed", 1);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    cluster.store(recent, 0);
+    backUp(0);
+    assertEquals(Set.of("class:truck"), restorable().get(recent));
+  }
+
+  @Test
+  void aPurgeOfAFreeNameTakesALostClustersDatasetToo() throws IOException {
+    archive();
+    cluster = new MadeUpCluster();
+    cluster.write("speed", 0);
+    backUp(400);
+    cluster.delete("speed");
+    saysYes = true;
+    assertTrue(backUp(400, false, "speed"));
+    assertEquals(Set.of(), kept());
   }
 
   private void assertRemadeDatasetGetsNothing() throws IOException {

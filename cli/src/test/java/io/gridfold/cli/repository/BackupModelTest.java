@@ -47,6 +47,9 @@ class BackupModelTest extends BackupRig {
   /** These may also be in a lost cluster's dataset, which nobody has deleted. */
   private final Set<Reading> sentAgain = new HashSet<>();
 
+  /** Each set of tags that a reading has been backed up with. */
+  private final Map<Reading, Set<Set<String>>> savedTags = new LinkedHashMap<>();
+
   private Set<Reading> kept = Set.of();
   private Set<Reading> restorable = Set.of();
   private boolean hasOneHistory = true;
@@ -208,7 +211,7 @@ class BackupModelTest extends BackupRig {
                     && one.timeMillis() >= MadeUpCluster.NOW - keepDays * MadeUpCluster.DAY);
     assertNone(
         held.keySet(),
-        one -> !held.get(one).equals(restored.get(one)),
+        one -> !held.get(one).equals(restored.get(one)) && !regainsTags(one, restored.get(one)),
         "a backup has all that its cluster does, with the tags");
     assertNone(kept, covered.and(one -> !nowKept.contains(one)), "what the keep covers stays");
     assertNone(
@@ -224,9 +227,17 @@ class BackupModelTest extends BackupRig {
       assertEquals(
           held.keySet(), nowKept, because("with no keep, a backup has no more than its cluster"));
     }
+    held.forEach((one, tags) -> savedTags.computeIfAbsent(one, _ -> new HashSet<>()).add(tags));
     kept = nowKept;
     restorable = restored.keySet();
     seen.addAll(held.keySet());
+  }
+
+  /** A reading that was sent again to a dataset with no tags keeps those that it was saved with. */
+  private boolean regainsTags(Reading reading, Set<String> tags) {
+    return sentAgain.contains(reading)
+        && cluster.tags(reading.dataset()).list().isEmpty()
+        && savedTags.getOrDefault(reading, new HashSet<>()).contains(tags);
   }
 
   /** Datasets that share a reading are copies of one another, so either may stand for both. */

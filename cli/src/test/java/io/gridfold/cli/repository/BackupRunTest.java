@@ -278,7 +278,14 @@ class BackupRunTest {
     stored.clear();
     write(1);
     backUp(0);
-    assertEquals(Set.of(4L), restore());
+    assertEquals(
+        Set.of(4L),
+        read(
+            newest().series().stream()
+                .filter(one -> !one.deleted())
+                .flatMap(one -> one.objects().stream())
+                .toList()));
+    assertEquals(Set.of(1L, 2L, 4L), restore(), "the deleted dataset never had the first");
   }
 
   @Test
@@ -412,9 +419,13 @@ class BackupRunTest {
   }
 
   private Set<Long> restore(Manifest manifest) throws IOException {
+    return read(manifest.objects().toList());
+  }
+
+  private Set<Long> read(List<HourObject> objects) throws IOException {
     var values = new HashSet<Long>();
-    var reader = new ObjectReader(repository(), manifest.objects().toList());
-    for (HourObject object : manifest.objects().toList()) {
+    var reader = new ObjectReader(repository(), objects);
+    for (HourObject object : objects) {
       reader.next(rows ->
           IntStream.range(0, rows.size())
               .filter(row -> rows.timeMillis()[row] >= object.fromMillis())

@@ -125,6 +125,11 @@ final class MadeUpCluster {
     change(name).tags = Tags.parse(tags);
   }
 
+  /** As when its loss is accepted. */
+  void lose(Reading reading) {
+    change(reading.dataset).readings.remove(reading);
+  }
+
   void delete(String name) {
     cut++;
     datasets.remove(name);
