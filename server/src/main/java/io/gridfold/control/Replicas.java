@@ -8,6 +8,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Gaps;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
@@ -201,7 +202,8 @@ final class Replicas implements Policy {
       } else if (!heartbeats.hasFoundNoCopy(node, tile)
           && tile.replicas().stream().noneMatch(replica -> heartbeats.hasAll(replica, tile))) {
         // As a replica it holds up no repair.
-        (gaps.lacksReadings(tile.id()) ? replicas : incoming).add(node);
+        boolean givenUp = plan.placement.info(node).health() == NodeInfo.Health.GIVEN_UP;
+        (givenUp || gaps.lacksReadings(tile.id()) ? replicas : incoming).add(node);
       }
     }
     if (incoming.size() < tile.incoming().size()) {

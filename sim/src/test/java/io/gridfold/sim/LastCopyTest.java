@@ -142,6 +142,44 @@ final class LastCopyTest {
   @ParameterizedTest
   @CsvSource({"true, false", "true, true", "false, false", "false, true"})
   void aLossAmidAGrowthIsNamedWhole(boolean trimmed, boolean returnsEmpty) {
+    stop(first);
+    first.host().disk().wipe();
+    scene.world.runFor(SECONDS);
+    scene.swallow((_, _) -> false);
+    if (returnsEmpty) {
+      scene.rig.cluster().release(first);
+    }
+    scene.world.runFor(20 * SECONDS);
+
+    assertEquals(DATASETS, call(Service::loss).parts().size());
+    accept();
+  }
+
+  @Test
+  void aNodeThatDiesAsALossIsAcceptedHoldsUpNoRepair() {
+    growWithoutCopies(true);
+    for (int i = 0; i < DATASETS; i++) {
+      String dataset = "d" + i;
+      Rows rows = scene.rig.history().dataset(dataset).newBatch(scene.newReadings(1)).rows();
+      call(node -> node.write(dataset, rows));
+    }
+    stop(first);
+    scene.world.runFor(SECONDS);
+    scene.swallow((_, _) -> false);
+    Member victim = scene.rig.cluster().join("late", List.of(third.host().id()));
+    scene.world.runFor(20 * SECONDS);
+    long id = call(Service::loss).id();
+    call(node -> Client.naming(node).acceptLoss(id));
+    stop(victim);
+    scene.world.runFor(60 * SECONDS);
+    for (int i = 0; i < DATASETS; i++) {
+      String dataset = "d" + i;
+      var answer = call(node -> node.aggregate(dataset, List.of(Buckets.of(Box.ALL))));
+      assertTrue(answer.totals().getFirst().count(0) > 0, dataset);
+    }
+  }
+
+  private void growWithoutCopies(boolean trimmed) {
     scene = new Scene(1, Scene.oneTile().with("checkpointNanos", (trimmed ? 1 : 600) * SECONDS), 1);
     first = scene.nodes().getFirst();
     for (int i = 0; i < DATASETS; i++) {
@@ -162,17 +200,6 @@ final class LastCopyTest {
         .rig
         .health()
         .await(() -> scene.rig.health().inLedger("member").size() == 2, "the ledger stays small");
-    stop(first);
-    first.host().disk().wipe();
-    scene.world.runFor(SECONDS);
-    scene.swallow((_, _) -> false);
-    if (returnsEmpty) {
-      scene.rig.cluster().release(first);
-    }
-    scene.world.runFor(20 * SECONDS);
-
-    assertEquals(DATASETS, call(Service::loss).parts().size());
-    accept();
   }
 
   /**
