@@ -4,6 +4,8 @@ import io.gridfold.env.Disk;
 import io.gridfold.intake.LogFile;
 import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.StoredLedger;
+import io.gridfold.store.Origin;
+import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileFolders;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The parts of a stopped node's folder that are of one fork, which are usually all. Every method
  * blocks on the disk.
  *
+ * @param parts none, for a single tile that is of another fork than the part around it
  * @param chains how far their notes, and their ledger's committed entries, had come
  * @param logged what their ledger says
  * @param filed what the identity file says, if it belongs to them
@@ -26,6 +29,7 @@ record SalvagedFolder(
     String name,
     Disk disk,
     List<FolderPart> parts,
+    List<TileFolders.Found> tiles,
     List<Chain> chains,
     @Nullable Identity logged,
     @Nullable Identity filed) {
@@ -46,7 +50,7 @@ record SalvagedFolder(
     // The file has no note, so it goes with the ledger unless it cannot.
     FolderPart filedWith =
         logged != null && filed != null && filed.contradicts(logged)
-            ? FolderPart.TILES
+            ? apartFromLedger(stamps)
             : FolderPart.LEDGER;
     // The start that condemned a ledger had first added other entries in place of the lost ones.
     Chain logs = Inventory.isCondemned(disk) ? Chain.NONE : ledger.committedChain();
@@ -60,13 +64,44 @@ record SalvagedFolder(
                   name,
                   disk,
                   parts,
+                  parts.contains(FolderPart.TILES) ? TileFolders.list(disk) : List.of(),
                   hasLedger ? List.of(noted, logs) : List.of(noted),
                   hasLedger ? logged : null,
                   parts.contains(filedWith) ? filed : null));
         });
     return byFork(byStart).stream()
         .map(fork -> fork.stream().reduce(SalvagedFolder::with).orElseThrow())
+        .flatMap(SalvagedFolder::withForeignTilesApart)
         .toList();
+  }
+
+  /** The tiles, unless their note ties them to the ledger and the buffer's does not. */
+  private static FolderPart apartFromLedger(Stamps stamps) {
+    Chain noted = stamps.chainOf(FolderPart.LEDGER);
+    return stamps.chainOf(FolderPart.TILES).equals(noted)
+            && !stamps.chainOf(FolderPart.INTAKE).equals(noted)
+        ? FolderPart.INTAKE
+        : FolderPart.TILES;
+  }
+
+  /** Of a tile whose manifest names another fork's entry, only that entry is known. */
+  private Stream<SalvagedFolder> withForeignTilesApart() {
+    var own = new ArrayList<TileFolders.Found>();
+    var forks = new ArrayList<SalvagedFolder>();
+    for (TileFolders.Found tile : tiles) {
+      if (new StoredTile(disk, tile.folder()).age().origin()
+              instanceof Origin(long cut, long writer)
+          && chains.stream()
+              .anyMatch(chain -> cut <= chain.cut() && chain.lacksEntry(cut, writer))) {
+        var entry = new Chain(cut, 0, List.of(new Chain.Reign(cut, writer)));
+        forks.add(
+            new SalvagedFolder(name, disk, List.of(), List.of(tile), List.of(entry), null, null));
+      } else {
+        own.add(tile);
+      }
+    }
+    forks.addFirst(new SalvagedFolder(name, disk, parts, own, chains, logged, filed));
+    return forks.stream();
   }
 
   /** The newest come first, so that a folder from before a parting joins a longer fork. */
@@ -92,16 +127,15 @@ record SalvagedFolder(
     return Stream.of(logged, filed).filter(Objects::nonNull).toList();
   }
 
-  List<TileFolders.Found> tiles() {
-    return parts.contains(FolderPart.TILES) ? TileFolders.list(disk) : List.of();
-  }
-
   List<String> bufferFiles() {
     return parts.contains(FolderPart.INTAKE) ? LogFile.list(disk) : List.of();
   }
 
   /** The folder's name, or those of its parts if they are not all. */
   Stream<String> paths() {
+    if (parts.isEmpty()) {
+      return tiles.stream().map(tile -> name + "/" + tile.folder());
+    }
     return parts.size() == FolderPart.values().length
         ? Stream.of(name)
         : parts.stream().map(part -> name + "/" + part.folder);
@@ -118,6 +152,7 @@ record SalvagedFolder(
         name,
         disk,
         Stream.concat(parts.stream(), other.parts.stream()).toList(),
+        Stream.concat(tiles.stream(), other.tiles.stream()).toList(),
         Stream.concat(chains.stream(), other.chains.stream()).toList(),
         logged != null ? logged : other.logged,
         filed != null ? filed : other.filed);

@@ -12,16 +12,56 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** One part of a folder comes from a trial, whose ledger is the shorter. */
 class MixedFolderTest {
+  @Test
+  void anIdentityFileNamesNoTilesThatCameWithAnotherLedger(@TempDir Path dir) throws IOException {
+    var scene = new ForkScene(1, 1);
+    Member founder = scene.voters.getFirst();
+    var parting = scene.copy(scene.voters);
+    scene.restartVotersOn(parting);
+    scene.write(founder, "made-up", OTHER);
+    scene.world.runFor(3 * SECONDS);
+    SimDisk.Image trial = scene.copy(scene.voters).getFirst();
+    scene.restartVotersOn(parting);
+    for (int i = 0; i < 30; i++) {
+      scene.write(founder, LIVE);
+    }
+    scene.write(founder, "tolls", LIVE);
+    scene.world.runFor(3 * SECONDS);
+    scene.stop(founder);
+    ForkScene.putBack(founder, "(tiles|ledger)/.*", trial, false);
+
+    var sums = ForkScene.salvage(List.of(ForkScene.save(founder, dir)), new ArrayList<>());
+    assertEquals(5 * OTHER, sums.get("made-up"), sums::toString);
+    assertTrue(sums.getOrDefault("tolls", 0L) < OTHER, sums::toString);
+  }
+
+  @Test
+  @ExpectedToFail("it has the trial's readings")
+  void aTileOfALongerTrialIsReadApart(@TempDir Path dir) throws IOException {
+    var scene = new ForkScene(1, 1);
+    Member founder = scene.voters.getFirst();
+    SimDisk.Image trial = scene.runTrial(200).getFirst();
+    scene.write(founder, LIVE);
+    scene.stop(founder);
+    ForkScene.putBack(founder, "tiles/\\d.*", trial, false);
+
+    var sums = ForkScene.salvage(List.of(ForkScene.save(founder, dir)), new ArrayList<>());
+    assertTrue(sums.getOrDefault("d", 0L) < OTHER, "it has the trial's readings");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "tiles, true",
     "tiles, false",
+    "tiles/\\d.*, true",
+    "tiles/\\d.*, false",
     "intake, true",
     "intake, false",
     "ledger, true",
