@@ -69,7 +69,7 @@ final class Isolation {
     return isDiskHung() ? List.of(hungWarning(context.self())) : List.of();
   }
 
-  private static String hungWarning(NodeId node) {
+  static String hungWarning(NodeId node) {
     return "The disk of node " + node + " stands still. Mend it, or add a node.";
   }
 

@@ -97,7 +97,8 @@ final class StopCheck {
     }
     var ask = new AskReach(context.map().header().voters().current(), context.nowNanos());
     unsure.forEach(node -> context.send(node, ask));
-    context.loop().schedule(Reach.latelyNanos(context) / 5, () -> probe(asked));
+    long pauseNanos = Math.min(Reach.latelyNanos(context), ANSWER_NANOS) / 5;
+    context.loop().schedule(pauseNanos, () -> probe(asked));
   }
 
   void onTellReach(NodeId node, TellReach tell) {
@@ -198,6 +199,9 @@ final class StopCheck {
     }
     if (heartbeats.isFull(node)) {
       return "has a full disk";
+    }
+    if (beat.warnings().contains(Isolation.hungWarning(node))) {
+      return "has a disk that stands still";
     }
     if (!beat.ready() || !beat.whole()) {
       return "is catching up";

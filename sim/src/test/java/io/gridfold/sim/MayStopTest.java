@@ -113,6 +113,19 @@ class MayStopTest {
     awaitLeave(bridge, bridge);
   }
 
+  @Test
+  void norOneOfThreeWhileAnothersDiskStandsStill() {
+    scene = new Scene(1, Scene.oneTile(), 3);
+    Member asked = scene.rig.health().inLedger("leader").getFirst();
+    List<Member> members = scene.rig.health().inLedger("member");
+    scene.write(asked, scene.newReadings(20));
+    awaitLeave(asked, members.getLast());
+    members.getFirst().host().hangOneDiskCall();
+    scene.world.runFor(40 * SECONDS);
+    assertSays("stands still", asked, members.getLast());
+    awaitLeave(asked, members.getFirst());
+  }
+
   /** The third machine is gone for good, and the script goes by readiness alone. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

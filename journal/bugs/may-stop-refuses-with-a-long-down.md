@@ -1,0 +1,11 @@
+# `--may-stop` refused in a healthy cluster with `down=30s`
+
+**Found by** an independent test of the fixes to repair and loss.
+
+**How it showed.** It said that a node would reach no majority. 0.5.0 did not have this.
+
+**Cause.** A node tells of its earlier pings, so it must be asked twice. The pause between grew with `down`, and the time allowed did not.
+
+**Fix.** The pause is at most a fifth of that time.
+
+**Test.** `known-issues/may-stop-refuses-with-a-long-down.py` showed it, and now holds. It needs a quiet machine, so CI does not run it. A simulated test passed even without the fix, and was not kept.
