@@ -138,7 +138,7 @@ final class CommandRunner implements Policy {
 
   private static void claimQuantity(Draft draft, AdminCommand command, LayerPlacer placer) {
     if (draft.map.dataset(command.name()) instanceof Dataset dataset) {
-      draft.datasets.add(dataset.measuring(command.tags()));
+      draft.datasets.add(dataset.claimedFor(command.tags()));
     } else if (hasRoomForDataset(draft)) {
       create(draft, command, null, placer);
       draft.datasets.add(draft.datasets.removeLast().measuring(command.tags()));

@@ -122,7 +122,8 @@ record BodyParser(
         batches.stream().flatMap(batch -> batch.errors().stream()).toList(),
         batches.stream().mapToLong(Parsed::passedOver).sum(),
         batches.getLast().foundTags(),
-        batches.getLast().quantity());
+        batches.getLast().quantity(),
+        batches.getLast().hasColumns());
   }
 
   static long heapBytes(List<Parsed> batches) {

@@ -36,6 +36,9 @@ final class Batches {
   /** That of the first good row, and so of all. */
   String quantity = Quantity.UNNAMED;
 
+  /** See {@link Parsed#hasColumns}. */
+  boolean hasColumns;
+
   Batches(
       InputFormat format,
       InputOptions options,
@@ -119,6 +122,7 @@ final class Batches {
 
   /** What has not been handed on. */
   Parsed current() {
-    return new Parsed(rows.build(), rejected, List.copyOf(errors), passedOver, foundTags, quantity);
+    return new Parsed(
+        rows.build(), rejected, List.copyOf(errors), passedOver, foundTags, quantity, hasColumns);
   }
 }

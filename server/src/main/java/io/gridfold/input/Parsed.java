@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
  *     covers
  * @param foundTags for {@link NamedTags}, the mask of the tags whose keys the input has had so far
  * @param quantity the {@link Quantity} of all its rows
+ * @param hasColumns whether it is CSV with a header or a row that shows its columns
  */
 public record Parsed(
     Rows rows,
@@ -21,14 +22,15 @@ public record Parsed(
     List<BadRow> errors,
     long passedOver,
     int foundTags,
-    String quantity) {
+    String quantity,
+    boolean hasColumns) {
   public static final int MAX_ERRORS = 100;
 
   /** The code of a rejected row that {@link Input#streamForSeal} hands on. No tags have it. */
   public static final int BAD_TAGS = Character.MAX_VALUE;
 
   public Parsed(Rows rows, long rejected, List<BadRow> errors, long passedOver) {
-    this(rows, rejected, errors, passedOver, 0, Quantity.UNNAMED);
+    this(rows, rejected, errors, passedOver, 0, Quantity.UNNAMED, false);
   }
 
   /** Leaves out the rows that have {@link #BAD_TAGS}. */
@@ -40,7 +42,7 @@ public record Parsed(
     IntStream.range(0, rows.size())
         .filter(row -> rows.tag(row) != BAD_TAGS)
         .forEach(row -> good.add(rows, row));
-    return new Parsed(good.build(), rejected, errors, passedOver, foundTags, quantity);
+    return new Parsed(good.build(), rejected, errors, passedOver, foundTags, quantity, hasColumns);
   }
 
   /** A row's line, or its number in a JSON array, from 1, and what is wrong with it. */

@@ -118,9 +118,8 @@ public final class AdminCommands {
 
   private static @Nullable Refusal quantityObstacle(AdminCommand command, ClusterMap map) {
     return map.dataset(command.name()) instanceof Dataset dataset
-            && !dataset.quantity().isEmpty()
-            && !dataset.quantity().equals(command.tags())
-        ? new Refusal(Reason.INVALID, MixedQuantities.fault(dataset.quantity(), command.tags()))
+            && !dataset.mayMeasure(command.tags())
+        ? new Refusal(Reason.INVALID, MixedQuantities.fault(dataset.measured(), command.tags()))
         : creationObstacle(command, map);
   }
 
@@ -326,7 +325,7 @@ public final class AdminCommands {
   /** See {@link Changes#claimQuantity}. Nothing is kept or refused until every node is upgraded. */
   public void claimQuantity(
       String name, String quantity, Sending sending, CompletableFuture<Long> done) {
-    // Only a deletion ends a claim, and that outdates the write.
+    // A deletion outdates the write. A guess that has just yielded holds until this node hears so.
     if (hasQuantity(name, quantity)) {
       done.complete(context.view().cut());
       return;
@@ -348,7 +347,7 @@ public final class AdminCommands {
 
   private boolean hasQuantity(String name, String quantity) {
     return context.map().dataset(name) instanceof Dataset dataset
-        && dataset.quantity().equals(quantity);
+        && dataset.measured().equals(quantity);
   }
 
   /** Such a command undoes no other, so it may be sent until it shows. */

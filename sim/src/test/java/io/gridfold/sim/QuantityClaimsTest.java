@@ -58,6 +58,17 @@ class QuantityClaimsTest {
     assertRefused(one.claimQuantity("fleet", "speed"));
   }
 
+  @Test
+  void aStrayLineDoesNotLockOutWhatAnOlderDatasetIsNamedFor() {
+    await(one.create("speed")).join();
+    await(one.claimQuantity("speed", "coolant")).join();
+    await(other.claimQuantity("speed", "speed")).join();
+    assertRefused(other.claimQuantity("speed", "coolant"));
+
+    await(one.claimQuantity("ozone", "coolant")).join();
+    assertRefused(other.claimQuantity("ozone", "ozone"));
+  }
+
   private void assertRefused(CompletableFuture<Long> claim) {
     assertEquals(Refusal.Reason.INVALID, ((Refusal) await(claim).exceptionNow()).reason());
   }

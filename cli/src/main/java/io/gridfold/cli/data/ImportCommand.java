@@ -103,21 +103,16 @@ public final class ImportCommand implements Callable<Integer> {
   /** Gives false if the files must be read again, with the tags that were declared meanwhile. */
   private boolean store() throws IOException {
     try (var uploader = Uploader.connect(cluster, parallel, RETRY_FOR)) {
-      Target target = uploader.target(dataset);
-      Declaration declared = target.declaration();
-      ImportRun run = runWith(declared.tags(), dropTags);
+      var sender = new ImportSender(uploader, dataset);
+      ImportRun run = runWith(sender.tags, dropTags);
       try {
         String sent =
             run.load(
                 (rows, stored) ->
-                    uploader.send(
-                        dataset,
-                        declared.tags(),
+                    sender.send(
                         rows,
-                        declared.addTo(
-                            Quantity.addTo(
-                                stored ? StoredReadings.CSV_TYPE : Uploader.CSV_TYPE,
-                                run.quantity()))),
+                        Quantity.addTo(
+                            stored ? StoredReadings.CSV_TYPE : Uploader.CSV_TYPE, run.quantity())),
                 uploader::await,
                 uploader::acknowledgedRows);
         run.requireGoodRows(uploader.acknowledgedRows());
@@ -127,7 +122,7 @@ public final class ImportCommand implements Callable<Integer> {
         return true;
       } catch (GridfoldException | BadInputException e) {
         boolean unavailable = e instanceof GridfoldException failure && failure.isTransient();
-        if (uploader.hasSent() && !unavailable && target.refresh()) {
+        if (uploader.hasSent() && !unavailable && sender.tagsHaveGrown()) {
           if (files.stream().noneMatch(Sources::isPipe)) {
             return false;
           }

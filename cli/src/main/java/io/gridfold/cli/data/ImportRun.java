@@ -83,6 +83,7 @@ final class ImportRun {
         readers.submit(() -> naming(file, () -> read(file, sink)));
       }
       readers.await();
+      tags.requireNoneWaiting();
       drain.run();
       return progress.summary();
     }
@@ -163,16 +164,17 @@ final class ImportRun {
       if (piped) {
         tags.checkStart(file, reader);
       }
+      Consumer<Rows> send = rows -> sink.accept(rows, reader.stored);
       reader.read(
           batch -> {
             tally.add(reader.format, batch);
             tags.checkJoined(reader);
             requireOneQuantity(batch.quantity());
             if (piped) {
-              tags.checkPiped(batch);
+              tags.seePiped(batch);
             }
           },
-          rows -> sink.accept(rows, reader.stored));
+          piped ? rows -> tags.sendPiped(rows, send) : send);
     }
   }
 

@@ -6,8 +6,10 @@ import io.gridfold.input.ExportStart;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.NamedTags;
 import io.gridfold.input.Parsed;
+import io.gridfold.reading.Rows;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -26,10 +28,14 @@ final class TagCheck {
     void read(Consumer<Parsed> listener) throws IOException;
   }
 
+  private static final int MOST_WAITING_ROWS = 1_000_000;
+
   private final String dataset;
   private final ImportReader.Settings settings;
   private final boolean mayDrop;
   private final NamedTags named;
+  private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+  private long pipedRows;
 
   /**
    * Prepares for one reading of the files.
@@ -93,12 +99,33 @@ final class TagCheck {
     refuse(unread(reader.tagsSoFar()));
   }
 
-  /** A pipe cannot be read twice, so its first rows must have the keys. */
-  void checkPiped(Parsed batch) {
+  void seePiped(Parsed batch) {
     named.see(batch);
-    if (batch.rows().size() > 0 && named.fault() instanceof String fault) {
-      throw new BadInputException(
-          "in its first " + Progress.count(batch.rows().size(), "reading") + " " + fault);
+  }
+
+  /** A pipe cannot be read twice, so its rows wait in memory until the named keys are found. */
+  synchronized void sendPiped(Rows rows, Consumer<Rows> sink) {
+    if (rows.size() > 0) {
+      waiting.add(() -> sink.accept(rows));
+      pipedRows += rows.size();
+    }
+    if (named.fault() instanceof String fault) {
+      if (pipedRows >= MOST_WAITING_ROWS) {
+        throw new BadInputException(
+            "in its first %s %s. If only later ones have it, import them from a file"
+                .formatted(Progress.count(pipedRows, "reading"), fault));
+      }
+      return;
+    }
+    while (!waiting.isEmpty()) {
+      waiting.remove().run();
+    }
+  }
+
+  /** Call it once every pipe has ended. */
+  synchronized void requireNoneWaiting() {
+    if (!waiting.isEmpty()) {
+      requireNamedKeys();
     }
   }
 

@@ -23,6 +23,10 @@ final class WholeInput extends FilterInputStream {
   private final boolean isLong;
   private final boolean csv;
   private final boolean ndjson;
+
+  /** A whole row ends in a comma if its last tag is null. */
+  private final boolean tagged;
+
   private int last = -1;
 
   /**
@@ -36,6 +40,7 @@ final class WholeInput extends FilterInputStream {
     String head = head(in);
     isLong = head.length() >= TELLING_CHARS;
     csv = onlyTags && ExportStart.isCsv(Sources.head(in));
+    tagged = !ExportStart.tags(Sources.head(in)).isEmpty();
     ndjson = NDJSON_EXPORT.matcher(head).lookingAt();
   }
 
@@ -65,7 +70,7 @@ final class WholeInput extends FilterInputStream {
     if (last < 0 && piped) {
       throw new IOException("it is empty, so the command that feeds it may have failed");
     }
-    if ((csv && ((piped && isLong) ? endsInLine() : last == ','))
+    if ((csv && ((piped && isLong) ? endsInLine() : (last == ',' && !tagged)))
         || (ndjson && last > ' ' && last != '}')) {
       throw brokenOff();
     }

@@ -22,6 +22,9 @@ final class NamedKeys {
   private long rows;
   private boolean told;
 
+  /** Whether the group was new at any time in this run, whose first few readings it may commit. */
+  private boolean wasNew;
+
   NamedKeys(InputOptions options, boolean keepsGoing) {
     named = new NamedTags(options);
     this.keepsGoing = keepsGoing;
@@ -33,14 +36,15 @@ final class NamedKeys {
   }
 
   void check(List<Parsed> batch, boolean groupHasRead) throws IOException {
+    wasNew |= !groupHasRead;
     batch.forEach(named::see);
     rows += batch.stream().mapToLong(one -> one.rows().size()).sum();
     if (rows >= TELLING_ROWS && named.fault() instanceof String fault) {
       String text =
           "in the first " + Progress.count(rows, "reading") + " " + ReadOptions.withFlags(fault);
-      if (!keepsGoing && !groupHasRead) {
+      if (!keepsGoing && wasNew) {
         throw new IOException(
-            "stopped without storing, since "
+            (groupHasRead ? "stopped, since " : "stopped without storing, since ")
                 + text
                 + ". Give --keep-going if only later records have it");
       }

@@ -22,7 +22,10 @@ record RecordReader(InputOptions options) {
    */
   Parsed read(byte[] value, long nowMillis) {
     Parsed parsed = readInAnyForm(value, nowMillis);
-    if (parsed.rows().size() > 0 || parsed.rejected() > 0 || parsed.passedOver() == 0) {
+    if (parsed.rows().size() > 0
+        || parsed.rejected() > 0
+        || parsed.passedOver() == 0
+        || parsed.hasColumns()) {
       return parsed;
     }
     String cause =
@@ -90,7 +93,7 @@ record RecordReader(InputOptions options) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Parsed(above.build(), 1, fault, 0, 0, quantity[0]);
+    return new Parsed(above.build(), 1, fault, 0, 0, quantity[0], false);
   }
 
   /** If not, the record is one object printed over several lines, or that line is broken. */

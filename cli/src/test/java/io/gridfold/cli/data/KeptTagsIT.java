@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -142,6 +143,45 @@ class KeptTagsIT {
           "was deleted", Gridfold.run(command(gate.url(), "import", "gone", "-"), Trucks.csv(50)));
     }
     trucks.assertMissing("gone");
+  }
+
+  @Test
+  void norOneThatItMadeItself() throws Exception {
+    Path file = Files.writeString(dir.resolve("own.csv"), Trucks.csv(10_001));
+    var writes = new AtomicInteger();
+    try (var gate =
+        new Gate(
+            cluster.url(0),
+            request -> {
+              if (request.startsWith("POST")
+                  && holdsReadings("own")
+                  && writes.incrementAndGet() == 1) {
+                trucks.delete("own");
+              }
+              return true;
+            })) {
+      assertFails("was deleted", Gridfold.run(command(gate.url(), "import", "own", file), ""));
+    }
+    trucks.assertMissing("own");
+  }
+
+  private static boolean holdsReadings(String dataset) {
+    try {
+      var reply = cluster.get(0, "/v1/datasets/" + dataset + "/tags");
+      return reply.statusCode() != 404 && cluster.totals(0, dataset).get("count").asInt() > 0;
+    } catch (Exception e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Test
+  void aNamedKeyMayComeLateInAPipe() throws Exception {
+    trucks.declare("later", Trucks.TAGS);
+    String rows =
+        (Samples.json(0) + "\n").repeat(12_000) + Samples.json(1).replace("}", ",\"bearing\":273}");
+    Gridfold.run(command(cluster.url(0), "import", "later", "--tag=heading=bearing", "-"), rows)
+        .succeeded();
+    Samples.assertHolds(2, cluster, 0, "later");
   }
 
   @Test

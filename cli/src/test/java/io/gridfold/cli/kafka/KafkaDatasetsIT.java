@@ -2,12 +2,16 @@ package io.gridfold.cli.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.gridfold.cli.data.Samples;
 import io.gridfold.cli.data.Trucks;
 import io.gridfold.cli.fixture.Gate;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.Gridfold.Result;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -97,6 +101,49 @@ class KafkaDatasetsIT extends KafkaFixture {
     assertFails("\"bearing\"", toEnd(live, "named", "--tag=heading=bearing"));
     toEnd(live, "named", "--tag=heading=gps.bearing").succeeded();
     trucks.assertHolds(40, "named");
+  }
+
+  @Test
+  void aNewGroupStopsAlsoIfThoseRecordsComeOneByOne() throws Exception {
+    new Trucks(live).declare("trickle", Trucks.TAGS);
+    createTopic("trickle");
+    send("trickle", List.of(Samples.json(0).getBytes(UTF_8)));
+    Process ingest = follow("trickle", "--tag=heading=bearing");
+    Gridfold.await("the first commit", () -> committed(group("trickle")) == 1);
+    send("trickle", List.of((Samples.json(1) + "\n").repeat(20).getBytes(UTF_8)));
+    Gridfold.await("its end", () -> !ingest.isAlive() || committed(group("trickle")) > 1);
+    assertEquals(1, committed(group("trickle")));
+    assertEquals(1, ingest.exitValue());
+  }
+
+  @Test
+  void aReportWithATitleAndAHeaderNeedsNoRow() throws Exception {
+    topicOfTrucks("night");
+    send("night", List.of(("Speeds of depot North\n" + Trucks.csv(0)).getBytes(UTF_8)));
+    String said = toEnd(live, "night").succeeded();
+    assertTrue(said.contains("2 records; 0 bad records"), said);
+  }
+
+  /** Expected to fail, so it counts as skipped. It fails once the promise holds. */
+  @Test
+  void olderOffsetsDoNotOutliveTheirDataset() throws Exception {
+    var trucks = topicOfTrucks("older");
+    toEnd(live, "older").succeeded();
+    var offsets =
+        new HashMap<>(
+            admin.listConsumerGroupOffsets(group("older")).partitionsToOffsetAndMetadata().get());
+    offsets.replaceAll((_, at) ->
+        new OffsetAndMetadata(
+            at.offset(), at.leaderEpoch(), at.metadata().replaceFirst("id \\d+ of ", "")));
+    admin.alterConsumerGroupOffsets(group("older"), offsets).all().get();
+    trucks.delete("older");
+    send("older", 100, 105);
+    Result result = toEnd(live, "older");
+    assertThrows(
+        AssertionError.class,
+        () -> assertFails("has been deleted", result),
+        "the known issue is gone");
+    abort("A known issue: the group is not refused. " + result.succeeded());
   }
 
   private Trucks topicOfTrucks(String name) throws Exception {

@@ -1,0 +1,45 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
+
+/** Sends an import's rows to one dataset, which its first batch may make. Thread-safe. */
+final class ImportSender {
+  /** Those that the rows must be read with. */
+  final Tags tags;
+
+  private final Uploader uploader;
+  private final String dataset;
+  private final Target target;
+
+  ImportSender(Uploader uploader, String dataset) {
+    this.uploader = uploader;
+    this.dataset = dataset;
+    target = uploader.target(dataset);
+    tags = target.declaration().tags();
+  }
+
+  void send(Rows rows, String type) {
+    if (rows.size() == 0) {
+      return;
+    }
+    Declaration known;
+    synchronized (this) {
+      known = target.declaration();
+      if (!known.exists()) {
+        // It goes alone, so that all later batches can name the dataset that it makes.
+        uploader.send(dataset, tags, rows, known.addTo(type));
+        uploader.await();
+        target.refreshOnceMade();
+        return;
+      }
+    }
+    uploader.send(dataset, tags, rows, new Declaration(true, known.id(), tags).addTo(type));
+  }
+
+  /** Asks the cluster. Fails if the dataset was deleted. */
+  synchronized boolean tagsHaveGrown() {
+    target.refresh();
+    return !target.declaration().tags().equals(tags);
+  }
+}
