@@ -11,7 +11,8 @@
 | slow disks, of 1 to 99 | 17 | 14 |
 | new tiles, of 1 to 10 | 4 (3, 7, 8 and 10) | 2 (1 and 6) |
 
-**Not fixed.** No fix of either bug was tried here. [A bound on cuts that grows with their gap](a-gateway-forgot-that-writers-were-full.md) is still the lead for the first.
+**Not fixed.** For the first, cuts of three times the size were tried, as a bound on what [letting them grow with their gap](a-gateway-forgot-that-writers-were-full.md) could gain. Of seeds 1 to 40, 3 still failed in place of 7,
+with 518 writes in doubt in place of 394, so it was not kept. No fix of the second was tried.
 
 **Tests.** Each keeps its load, times and limits, and now asserts its promise on seed 1 and many more, so it is expected to fail. Beside each stands one that must pass:
 `itDoesSoOnMostSeeds` needs 9 seeds of 16, and `theyDoOnSeveralSeeds` 2 of 6.
