@@ -6,8 +6,5 @@
 
 **Cause.** `WholeInput` took a last comma for a break, though a row with tags may end so.
 
-**Fix.** That rule is only for CSV with no tags. An export with tags is still held to its seal, and a long pipe that is spelt as one to its last line end, as it is with no tags.
-
-**Cost.** A file with no seal that broke off just before a last tag loads, as one does that broke off between rows.
-
-**Test.** `TaggedExportTest.anOrdinaryFileMayEndInAnEmptyTag`, seen to fail without the fix. The case that first showed the bug now passes. `aKilledExportIsRefusedThoughItsRowsWereChanged` demanded the refusal of just such a file, and now reads it from a pipe.
+**Tried, and undone.** The rule was lifted for CSV with tags. But a killed export always ends at a comma, so one whose seal cannot be read would then now and then load as whole, with status 0.
+`TaggedExportTest.aKilledExportIsRefusedThoughItsRowsWereChanged` shows that the two have the same bytes. The refusal names its cause and the step, which is to end the last line, so it stays, and the changelog has that step.

@@ -23,10 +23,6 @@ final class WholeInput extends FilterInputStream {
   private final boolean isLong;
   private final boolean csv;
   private final boolean ndjson;
-
-  /** A whole row ends in a comma if its last tag is null. */
-  private final boolean tagged;
-
   private int last = -1;
 
   /**
@@ -40,7 +36,6 @@ final class WholeInput extends FilterInputStream {
     String head = head(in);
     isLong = head.length() >= TELLING_CHARS;
     csv = onlyTags && ExportStart.isCsv(Sources.head(in));
-    tagged = !ExportStart.tags(Sources.head(in)).isEmpty();
     ndjson = NDJSON_EXPORT.matcher(head).lookingAt();
   }
 
@@ -70,7 +65,7 @@ final class WholeInput extends FilterInputStream {
     if (last < 0 && piped) {
       throw new IOException("it is empty, so the command that feeds it may have failed");
     }
-    if ((csv && ((piped && isLong) ? endsInLine() : (last == ',' && !tagged)))
+    if ((csv && ((piped && isLong) ? endsInLine() : last == ','))
         || (ndjson && last > ' ' && last != '}')) {
       throw brokenOff();
     }

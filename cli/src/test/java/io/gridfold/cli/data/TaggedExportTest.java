@@ -67,14 +67,8 @@ class TaggedExportTest {
   void aKilledExportIsRefusedThoughItsRowsWereChanged() throws IOException {
     String renamed = export(60).replace("car-", "van-");
     String killed = renamed.substring(0, renamed.lastIndexOf(',') + 1);
-    assertThrows(IOException.class, () -> load(killed, ALL, false, true));
+    assertThrows(IOException.class, () -> load(killed, ALL, false));
     assertEquals(60, load(killed, Tags.NONE, false), "a file with unused columns");
-  }
-
-  @Test
-  void anOrdinaryFileMayEndInAnEmptyTag() throws IOException {
-    String csv = Trucks.csv(100);
-    assertEquals(100, load(csv.substring(0, csv.lastIndexOf(',') + 1), ALL, false));
   }
 
   @Test
@@ -145,15 +139,10 @@ class TaggedExportTest {
   }
 
   private static int load(String text, Tags tags, boolean partial) throws IOException {
-    return load(text, tags, partial, false);
-  }
-
-  private static int load(String text, Tags tags, boolean partial, boolean piped)
-      throws IOException {
     var options = InputOptions.of(Map.of("on_error", "skip"), tags);
     var in = new BufferedInputStream(new ByteArrayInputStream(text.getBytes(UTF_8)));
     List<Rows> batches = new ArrayList<>();
-    new ImportReader(in, piped, new ImportReader.Settings(null, options, false, partial))
+    new ImportReader(in, false, new ImportReader.Settings(null, options, false, partial))
         .read(_ -> {}, batches::add);
     return Rows.join(batches).size();
   }
