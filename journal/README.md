@@ -14,4 +14,4 @@ their day; [the benchmarks](../docs/benchmarks.md) have the current ones.
 | measuring | [Speed of the whole system](system-speed.md), [checking a benchmark's answers](checking-benchmark-answers.md), [drills for the main job](drills-for-the-main-job.md), [QuestDB as a peer](questdb-as-a-peer.md), [the figures of 0.3.1](figures-of-0.3.1.md), [of 0.4.0](figures-of-0.4.0.md), [of 0.4.1](figures-of-0.4.1.md) and [of 0.5.0](figures-of-0.5.0.md), [single runs](single-runs.md), [what the fixes of 0.4.1 cost](what-the-fixes-cost.md), [four times the load](four-times-the-load.md), [getting into it](getting-into-four-times-the-load.md), [a run of two hours](a-run-of-two-hours.md), [a record of tags and backups](a-record-of-tags-and-backups.md), [a check of tags, backups and run slabs](a-check-of-tags-backups-and-run-slabs.md) |
 | testing | [Writes in doubt](checking-unacknowledged-writes.md), [planted bugs](planted-bugs.md), [checking the changed tests](checking-the-changed-tests.md), [the last checks of 0.4.1](the-last-checks-of-0.4.1.md) and [of 0.5.0](the-last-checks-of-0.5.0.md), [the limits and changed tests of 0.5.0](checking-the-limits.md), [the changed tests of 0.5.1](checking-the-changed-tests-of-0.5.1.md), [a record of the new ledger](a-record-of-the-new-ledger.md) and [of the new store](a-record-of-the-new-store.md), [counting copies](counting-copies.md), [the layout](layout-review.md), [two cores](checks-on-two-cores.md), [the final check](final-check.md), [checking one cluster](checking-one-cluster.md), [a review of 0.4.0](a-review-of-0.4.0.md) and [a second](a-second-review.md) |
 | the manual | [A short manual](a-short-manual.md), [where the documents disagreed](where-the-documents-disagreed.md) |
-| bugs | [One file for each that was fixed in 0.4.1](bugs). Earlier ones, found by [the simulation](bugs-found-by-simulation.md), [the consensus storms](consensus-bugs.md), [`chaos`](bugs-found-by-chaos.md) and [reading](faults-found-by-reading.md) |
+| bugs | [One file for each since 0.4.1](bugs), and [the open leads](leads-after-the-first-fixes-of-0.5.1.md). Earlier ones, found by [the simulation](bugs-found-by-simulation.md), [the consensus storms](consensus-bugs.md), [`chaos`](bugs-found-by-chaos.md) and [reading](faults-found-by-reading.md) |

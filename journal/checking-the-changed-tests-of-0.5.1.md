@@ -62,3 +62,5 @@ They are in [old disks](bugs/old-disks-looked-at-again.md), [room and recovery](
 | a misspelt tag is stored as null | `misspelt-tag-is-stored-as-null`. For `columns=` a fix is plain: a blank already skips a column, so an unknown name could be refused | held |
 | a large repository's damage | `BackupFaultsTest.oneBackupFindsAllDamageInALargeRepository`, with the share scaled down. No real repository of that size was made | none |
 | the Java client trusts the framing | `WholeDownloadTest.theJavaClientThrows`, behind a made-up proxy | the command notices the same cut |
+
+Two later changes were checked apart. `AdminCutIT` sends a request again only after the documented 503 of a node that stood still, and is as strict. A loosening of `TaggedExportTest` was [undone](bugs/own-tagged-csv-is-called-broken.md).

@@ -1,0 +1,46 @@
+# Leads after the first fixes of 0.5.1
+
+Nine independent tests ran: three on 0.5.0, and six on the fixes. Their finds are in [bugs](bugs). Nine records of 0.5.0 under about 105 faults, with real loss of unsynced writes, showed no new bug in the core.
+On the fixes, loaded upgrades of three and seven nodes held, as did 34 power cuts and a record of four nodes. All shared busy cores, so no speed was judged.
+
+These leads come from reading, unless they say otherwise. None has a test.
+
+## The ledger and upgrades
+
+- A record of three nodes failed its check. Each printed example followed two clocks going two days back alike, which the guarantees except, but not every flag was examined.
+- Seen once: a lone node in a new container serves an old volume that was copied under 0.5.0, which has no `voucher-place`.
+- Seen once: founding with two nodes of 0.5.1 and one of 0.5.0 did not get all ready. A founding sets the newest feature level.
+- `ClusterClock.toldOffset` never expires on a node that gets no more timed rounds.
+- `TrialWatch.keepsOut` may wait for a member that is down, beside one old disk. It has run only with three members.
+- After over 500 changes of leader, `Moment.leadsTo` takes the cluster for another.
+
+## Copies and losses
+
+- `IntakeReplica.repair` counts a chunk that no running node has as held, so an emptied node can be ready while that chunk's only disk is down.
+- With one zone full and another down, `Prefixes.replicasFor` may let writes be acknowledged in one zone.
+- With four nodes, a hung member and a drain, `canBeSpared` does not count the draining node, so the drain may neither end nor pause.
+- `FirstCheck` counts any replica that is up, even one that lacks the tile. `--may-stop` does not look at ended certificates.
+- Losses, acceptances and full zones have not run amid an upgrade.
+
+## Memory
+
+- Backups' cursors are never dropped, so about 13 parts may keep all exports out. A replica with no room holds no pin, and cannot take an export over.
+- `ScanPins.inStore` calls `store.current()` on the main loop, which can throw `OutdatedException`.
+- Each stage of a write can still hold one outsize copy.
+- Seen: 90,000 sensors with ids of 64 bytes get 413 at 512m, where the limits say about 100,000.
+
+## Backups
+
+- A damaged object of an older cluster's series is never mended, so each backup exits with 1 until `--full`.
+- Two clusters that share a repository become holders of each other's series.
+- `FolderStore` syncs only the root's parent, and `SecretsFolder` none of the folders that it makes.
+- `FileReadings` opens its file again after the check. Of two runs of `backup FILE`, the older may replace the newer.
+
+## Clients and input
+
+- A long-running ingest whose readings all turn expired still commits them. A burst of bad records over 32 MiB ends one early.
+- Exports within Kafka records, and posted ones of 32 rows or fewer, are not checked for undeclared tags.
+- A new group stores up to nine readings before it notices a wrong `--tag` key, and a restart then only warns.
+- Two ingests that first start together with `auto.offset.reset=latest` each commit their own starts.
+- `export -o /dev/stdout >> all.csv` takes the output for a file, and would replace the earlier export in it.
+- `token revoke x.token` revokes `x`, even if a token is named `x.token`.
