@@ -142,6 +142,7 @@ final class LastCopyTest {
   @ParameterizedTest
   @CsvSource({"true, false", "true, true", "false, false", "false, true"})
   void aLossAmidAGrowthIsNamedWhole(boolean trimmed, boolean returnsEmpty) {
+    growWithoutCopies(trimmed);
     stop(first);
     first.host().disk().wipe();
     scene.world.runFor(SECONDS);
