@@ -7,5 +7,6 @@
 **Cause.** A key that is named for a bearing is not searched, unless its name ties it to a coordinate. For JSON that looked only at the last key.
 
 **Fix.** It looks at the whole path, which is worked out only for text that names a direction.
+At first an outer key such as `gpsUnit` could then excuse the letters too, as a further independent test found. Only the last key can now; see `anOuterKeyExcusesNothing`.
 
 **Test.** `HemispheresTest.unlessItsKeyIsWithinACoordinatesObject`.

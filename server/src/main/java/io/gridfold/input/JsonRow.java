@@ -55,8 +55,11 @@ final class JsonRow {
       int from = parser.getStringOffset();
       int until = from + parser.getStringLength();
       if (Hemispheres.of(text, from, until) != 0) {
-        // The whole path, since a key within a coordinate's object belongs to that.
-        draft.passUnread(parser.streamReadContext().pathAsPointer().toString(), text, from, until);
+        // An outer key can tie it to a coordinate, but cannot excuse it.
+        boolean excused =
+            parser.currentName() != null && !Hemispheres.mayBeUnder(parser.currentName());
+        String path = excused ? parser.streamReadContext().pathAsPointer().toString() : null;
+        draft.passUnread(path, text, from, until);
       }
     }
     for (int won = fields; won != 0; won &= won - 1) {

@@ -43,6 +43,15 @@ class HemispheresTest {
   }
 
   @Test
+  void anOuterKeyExcusesNothing() {
+    String row =
+        """
+        {"sensor":"a","time":1799136000000,"value":7,"lat":33,"lon":71,"gpsUnit":{"ns":"S","ew":"W"}}
+        """;
+    assertRefused(1, "hemisphere", InputFormat.NDJSON, row);
+  }
+
+  @Test
   void aColumnOfAnyOtherNameMayBeOne() {
     for (String key : List.of("ew", "c7", "dir", "lon_heading", "LongitudeUnit", "community")) {
       ROWS.forEach(
