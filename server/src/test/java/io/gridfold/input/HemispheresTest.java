@@ -46,9 +46,9 @@ class HemispheresTest {
   void anOuterKeyExcusesNothing() {
     String row =
         """
-        {"sensor":"a","time":1799136000000,"value":7,"lat":33,"lon":71,"gpsUnit":{"ns":"S","ew":"W"}}
+        {"sensor":"a","time":1799136000000,"value":7,"gpsUnit":{"lat":33,"lon":71,"ns":"S","ew":"W"}}
         """;
-    assertRefused(1, "hemisphere", InputFormat.NDJSON, row);
+    assertRefused(1, "hemisphere", InputFormat.NDJSON, row, "lat=gpsUnit.lat", "lon=gpsUnit.lon");
   }
 
   @Test
