@@ -85,9 +85,6 @@ final class NodeService implements Service {
     } else {
       env.loop().schedule(listenNanos, () -> listened.complete(started));
     }
-    if (afterRehearsal != null) {
-      started.roles.practice.start();
-    }
     LongConsumer readyGauge =
         env.meters().gauge("gridfold_ready", "1 if the node has caught up and reaches a majority.");
     env.loop()

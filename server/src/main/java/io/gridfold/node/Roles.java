@@ -29,7 +29,6 @@ import io.gridfold.store.StoreSettings;
 import io.gridfold.store.Stores;
 import io.gridfold.tile.Aggregator;
 import io.gridfold.tile.CopyServer;
-import io.gridfold.tile.Practice;
 import io.gridfold.tile.ProgressReports;
 import io.gridfold.tile.ReadServer;
 import io.gridfold.tile.Rehearsal;
@@ -67,7 +66,6 @@ final class Roles {
   final ProgressReports progress;
   final CopyServer copies;
   final Rehearsal rehearsal;
-  final Practice practice;
 
   /** Whether the node has told its clients that it is ready. */
   private boolean ready;
@@ -106,7 +104,6 @@ final class Roles {
     writes = new WriteGateway(context, commands, sampler, memory, clock::earliest);
     copies = new CopyServer(context, tiles);
     rehearsal = new Rehearsal(context, tiles, reads.aggregator());
-    practice = new Practice(context, tiles, reads.aggregator());
     queries = new QueryGateway(context, tiles, reads.aggregator());
     aggregates = new ShortPath(context, reads, queries);
     scans = new Scans(context, tiles);

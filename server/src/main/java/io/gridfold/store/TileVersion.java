@@ -52,11 +52,6 @@ public interface TileVersion extends Scannable {
     return false;
   }
 
-  /** How many of its rows are in slabs or a head, as only a busy tile's are. */
-  default long slabRows() {
-    return 0;
-  }
-
   default Cursor scan(Box box, Selection selection) {
     return scan(box, Scan.of(selection));
   }

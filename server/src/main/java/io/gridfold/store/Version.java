@@ -90,11 +90,6 @@ record Version(
   }
 
   @Override
-  public long slabRows() {
-    return hot.rows();
-  }
-
-  @Override
   public long[] packed(Box clip, Buckets buckets, SearchRoom forTallies) {
     if (buckets.asked() instanceof Piece.Asked asked) {
       return pieces.answer(this, clip, buckets, asked);

@@ -13,7 +13,6 @@ import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Shows a returning peer the small searches that this node does during a short time, for its {@link
@@ -31,7 +30,6 @@ public final class SearchSamples {
 
   private final Context context;
   private final List<Sample> open = new CopyOnWriteArrayList<>();
-  private final LongAdder count = new LongAdder();
 
   SearchSamples(Context context) {
     this.context = context;
@@ -55,13 +53,7 @@ public final class SearchSamples {
             });
   }
 
-  /** How many searches there have been since the last call. */
-  long takeCount() {
-    return count.sumThenReset();
-  }
-
   void note(Share share, List<Buckets> parts) {
-    count.increment();
     if (!open.isEmpty() && parts.getFirst().asked() == null && !Read.isLarge(parts)) {
       open.forEach(sample -> sample.add(new Search(share, parts)));
     }
