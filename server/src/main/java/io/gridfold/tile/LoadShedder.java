@@ -12,12 +12,13 @@ import java.util.function.LongSupplier;
  * number times their mean cost, over the cores. That is what the next would wait. The wait that
  * queries have had would show a flood only seconds later.
  *
- * <p>A burst of up to two seconds of work is taken whole, and costs only time. More is overload.
- * Then whatever would wait longer than the target is refused, until an interval passes without a
- * refusal. Any thread may call, and a race costs one sample.
+ * <p>A burst of up to two seconds of work is taken whole, and costs only time. More is overload,
+ * and so is a {@link LongWait} that lasts or that a flood makes. Then whatever would wait longer
+ * than the target is refused, until an interval passes without a refusal. Any thread may call, and
+ * a race costs one sample.
  */
 public final class LoadShedder {
-  private static final long INTERVAL_NANOS = 100 * MILLIS;
+  static final long INTERVAL_NANOS = 100 * MILLIS;
   private static final long BURST_NANOS = 2 * SECONDS;
 
   /**
@@ -44,6 +45,7 @@ public final class LoadShedder {
   private final Limits limits;
   private final AtomicInteger inHand = new AtomicInteger();
   private volatile long meanCostNanos;
+  private final LongWait longWait;
 
   /** The queries whose clients gave up, since the wait was last short. */
   private final AtomicInteger abandoned = new AtomicInteger();
@@ -59,6 +61,7 @@ public final class LoadShedder {
     this.clock = clock;
     this.cores = cores;
     this.limits = limits;
+    longWait = new LongWait(clock.getAsLong());
     refusedAtNanos = clock.getAsLong() - INTERVAL_NANOS;
     othersFullAtNanos = refusedAtNanos;
     othersBusyAtNanos = refusedAtNanos;
@@ -66,6 +69,8 @@ public final class LoadShedder {
 
   /** Takes a query, unless the node is full. {@link #release} must follow. */
   public boolean admit() {
+    int count = inHand.get();
+    longWait.onArrival(count >= limits.few && isWaitLong(), count, clock.getAsLong());
     if (isFull()) {
       return false;
     }
@@ -160,13 +165,16 @@ public final class LoadShedder {
       mayDrop.lazySet(0);
       return false;
     }
+    long nowNanos = clock.getAsLong();
     boolean full =
         isShedding()
             || count >= limits.most
             || waitNanos > BURST_NANOS
-            || abandoned.get() > limits.few;
+            || abandoned.get() > limits.few
+            || longWait.isLasting(nowNanos)
+            || (count > 3 * limits.few && longWait.isFlood(count, meanCostNanos / cores, nowNanos));
     if (full) {
-      refusedAtNanos = clock.getAsLong();
+      refusedAtNanos = nowNanos;
       mayDrop.incrementAndGet();
     }
     return full;

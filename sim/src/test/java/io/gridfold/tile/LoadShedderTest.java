@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.gridfold.sim.ExpectedToFail;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,7 +59,6 @@ class LoadShedderTest {
   }
 
   @Test
-  @ExpectedToFail("of the 2,000 that it can serve")
   void threeTimesCapacityIsShedWithinASecond() {
     offer(500, 2);
     offer(3_000, 1);
@@ -96,7 +94,6 @@ class LoadShedderTest {
 
   /** Its backlog would otherwise grow in the client, where no answer is prompt. */
   @Test
-  @ExpectedToFail("expected: <1> but was: <0>")
   void aFloodOnFewConnectionsIsShedToo() {
     costNanos = MILLIS / 10;
     for (int i = 0; i < 20_000 && turnedAway == 0; i++) {
@@ -107,7 +104,6 @@ class LoadShedderTest {
   }
 
   @Test
-  @ExpectedToFail("it never sheds")
   void aNodeThatIsSlowForAWhileAnswersLateForAMinuteBeforeItSheds() {
     offer(500, 2);
     long startNanos = nowNanos;
@@ -119,11 +115,13 @@ class LoadShedderTest {
     assertEquals(60, (double) (nowNanos - startNanos) / SECONDS, 1);
   }
 
-  /** Such clients slow themselves down. */
-  @Test
-  void clientsThatEachAwaitTheirAnswerAreNeverTurnedAway() {
-    for (int i = 0; i < 100_000; i++) {
-      passTime(queue.size() < 500 ? 0 : costNanos);
+  /** Few of them for any time, many while the wait is short, or many for under a minute. */
+  @ParameterizedTest
+  @CsvSource({"128, 5000, 100000", "500, 70, 3000000", "500, 1000, 59000"})
+  void clientsThatEachAwaitTheirAnswerAreNotTurnedAway(int clients, long costMicros, int queries) {
+    costNanos = costMicros * 1_000;
+    for (int i = 0; i < queries; i++) {
+      passTime(queue.size() < clients ? 0 : costNanos);
       arrive();
     }
     assertEquals(0, turnedAway);
