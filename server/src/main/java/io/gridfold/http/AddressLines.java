@@ -16,7 +16,7 @@ final class AddressLines<T> {
   /** As many as the kernel's backlog usually holds. */
   static final int MOST = 4096;
 
-  /** A line may always be this long. */
+  /** A line may be this long until it has had a turn, and the time to show a token. */
   static final int SURE_LINE = 128;
 
   /** In this time a crowd that has tokens shows one. */
@@ -27,6 +27,8 @@ final class AddressLines<T> {
     final long sinceNanos;
     final ArrayDeque<T> waiting = new ArrayDeque<>(1);
     volatile boolean vouched;
+    boolean hadTurn;
+    long firstTurnNanos;
 
     Line(Optional<InetAddress> address, long sinceNanos) {
       this.address = address;
@@ -45,7 +47,7 @@ final class AddressLines<T> {
   boolean offer(@Nullable InetAddress address, T connection, long nowNanos) {
     Line line = lines.computeIfAbsent(Optional.ofNullable(address), key -> new Line(key, nowNanos));
     if (size >= MOST / 2
-        && line.waiting.size() >= SURE_LINE
+        && line.waiting.size() >= allowed(line, nowNanos)
         && nowNanos - line.sinceNanos > PATIENCE_NANOS
         && !line.vouched) {
       return false;
@@ -58,6 +60,13 @@ final class AddressLines<T> {
     return true;
   }
 
+  /** Many lines share that half, since a full room leaves everybody in the kernel's backlog. */
+  private int allowed(Line line, long nowNanos) {
+    return line.hadTurn && nowNanos - line.firstTurnNanos > PATIENCE_NANOS
+        ? Math.clamp(MOST / 2 / lines.size(), 2, SURE_LINE)
+        : SURE_LINE;
+  }
+
   /** A token has come from this address, so those in its present line are never turned away. */
   void vouchFor(@Nullable InetAddress address) {
     if (lines.get(Optional.ofNullable(address)) instanceof Line line) {
@@ -66,8 +75,12 @@ final class AddressLines<T> {
   }
 
   /** The next in turn. There must be one. */
-  T take() {
+  T take(long nowNanos) {
     Line line = turns.remove();
+    if (!line.hadTurn) {
+      line.hadTurn = true;
+      line.firstTurnNanos = nowNanos;
+    }
     T next = line.waiting.remove();
     if (line.waiting.isEmpty()) {
       lines.remove(line.address);

@@ -73,7 +73,7 @@ final class Greetings extends SocketLimit {
     // Counting a connection must not plan another round.
     roundIsDue = true;
     for (int i = 0; i < A_ROUND && arrivals.size() > 0 && hasRoom(); i++) {
-      super.channelRead(listener, arrivals.take());
+      super.channelRead(listener, arrivals.take(System.nanoTime()));
     }
     roundIsDue = false;
     listener.channel().config().setAutoRead(arrivals.size() < AddressLines.MOST);
@@ -91,7 +91,7 @@ final class Greetings extends SocketLimit {
   @Override
   public void channelInactive(ChannelHandlerContext listener) {
     while (arrivals.size() > 0) {
-      arrivals.take().unsafe().closeForcibly();
+      arrivals.take(System.nanoTime()).unsafe().closeForcibly();
     }
   }
 }

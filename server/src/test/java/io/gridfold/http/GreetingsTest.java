@@ -95,6 +95,31 @@ class GreetingsTest {
     assertTrue(arrivals.offer(OTHER, "other", 3 * LATER));
   }
 
+  /** Each millisecond it greets one and accepts up to twenty, unless its room is full. */
+  @Test
+  void aFloodFromHundredsOfAddressesLeavesRoomForOthers() {
+    int sent = 0;
+    for (int millis = 0; millis < 10_000; millis++) {
+      long nowNanos = TimeUnit.MILLISECONDS.toNanos(millis);
+      for (int i = 0; i < 20 && arrivals.size() < AddressLines.MOST; i++) {
+        arrivals.offer(numbered(sent++ % 211), "flood", nowNanos);
+      }
+      assertTrue(millis < 1_500 || arrivals.size() < AddressLines.MOST, "full at " + millis);
+      arrivals.take(nowNanos);
+    }
+  }
+
+  @Test
+  void manyAddressesThatStillAwaitTheirTurnAreNotTurnedAway() {
+    for (int i = 0; i < 4_000; i++) {
+      assertTrue(arrivals.offer(numbered(i % 1_000), "feed", i / 1_000 * LATER));
+    }
+  }
+
+  private static InetAddress numbered(int number) {
+    return InetAddress.ofLiteral("127.1." + number / 256 + "." + number % 256);
+  }
+
   @Test
   void aCrowdThatHasShownATokenIsNot() {
     crowd(AddressLines.MOST / 2);
