@@ -24,6 +24,12 @@ public final class Refusal extends RuntimeException {
     FAILED
   }
 
+  /** The request was read with other tags than its dataset has. Nothing was stored. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace.
+  public static final Refusal TAGS_CHANGED =
+      new Refusal(
+          Reason.UNAVAILABLE, "the dataset's tags have just changed; send the request again");
+
   private final Reason reason;
 
   public Refusal(Reason reason, String message) {

@@ -64,9 +64,21 @@ final class Body implements Consumer<HttpContent> {
     content.content().readBytes(bytes, length, more);
     length += more;
     if (content instanceof LastHttpContent) {
-      byte[] whole = bytes;
-      bytes = new byte[0];
-      receiver.accept(whole, length);
+      receiver.accept(bytes, length);
     }
+  }
+
+  int length() {
+    return length;
+  }
+
+  int heapBytes() {
+    return bytes.length;
+  }
+
+  /** Begins with what an earlier one has collected. */
+  void takeOver(Body earlier) {
+    bytes = earlier.bytes;
+    length = earlier.length;
   }
 }

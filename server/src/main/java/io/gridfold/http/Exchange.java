@@ -51,6 +51,7 @@ final class Exchange {
   final Client client;
   final MemoryBudget.Lease lease;
   final Permit permit;
+  final KeptRequest kept = new KeptRequest(this);
   final HttpHeaders replyHeaders =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false).newHeaders();
 
@@ -122,7 +123,17 @@ final class Exchange {
   }
 
   /** Collects the body and passes it on. */
-  void readBody(Consumer<HttpContent> collector) {
+  void readBody(Body collector) {
+    kept.collect(collector);
+  }
+
+  /** Passes on each piece of the body that comes unasked. */
+  void overhear(@Nullable Consumer<HttpContent> collector) {
+    body = collector;
+  }
+
+  /** Passes on each piece of the body. */
+  void readContent(Consumer<HttpContent> collector) {
     body = collector;
     if (HttpUtil.is100ContinueExpected(request)) {
       request.headers().remove(HttpHeaderNames.EXPECT);
@@ -321,6 +332,7 @@ final class Exchange {
     }
     replied = true;
     body = null;
+    kept.forget();
     if (!isProbe()) {
       shared.meters.replied(error);
     }
@@ -373,12 +385,21 @@ final class Exchange {
       breakOff();
       return;
     }
+    if (!abandoned && kept.outlives(failure)) {
+      if (cleanUp != null) {
+        cleanUp.run();
+        cleanUp = null;
+      }
+      attempt(kept::serveAnew);
+      return;
+    }
     if (error.code.status == 400
         && !abandoned
         && refusalCheck != null
         && refusalCheck.get() instanceof CompletableFuture<?> check) {
       refusalCheck = null;
       body = null;
+      kept.collectMeanwhile();
       await(check, _ -> fail(error));
       return;
     }
@@ -450,6 +471,7 @@ final class Exchange {
     }
     Consumer<HttpContent> collector = body;
     if (collector != null) {
+      body = read ? null : collector;
       arrivedAtNanos = System.nanoTime();
       attempt(() -> collector.accept(content));
     } else if (!read && bodyBytes > 4L * HttpLimits.BODY_BYTES) {
@@ -477,6 +499,7 @@ final class Exchange {
     }
     ended = true;
     body = null;
+    kept.forget();
     permit.ended(null);
     lease.close();
     if (awaited == null) {
@@ -499,6 +522,10 @@ final class Exchange {
 
   boolean isProbe() {
     return StatusEndpoints.isProbe(request.uri());
+  }
+
+  long bodyBytes() {
+    return bodyBytes;
   }
 
   boolean isRead() {

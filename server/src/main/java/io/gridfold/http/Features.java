@@ -95,12 +95,11 @@ final class Features {
                       byte[] text =
                           gzip
                               ? unzip(bytes, length, exchange.lease)
-                              : Arrays.copyOf(bytes, length);
-                      exchange.lease.resize((long) length + text.length);
+                              : length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+                      exchange.lease.resize(
+                          bytes.length + (gzip || length < bytes.length ? text.length : 0L));
                       var reader = new GeoJsonRegions(windows, tags, exchange.lease);
-                      var features = new Features(text, reader.read(text), reader.wheres, tags);
-                      exchange.lease.grow(-length);
-                      return features;
+                      return new Features(text, reader.read(text), reader.wheres, tags);
                     },
                     next)));
   }

@@ -4,7 +4,6 @@ import io.gridfold.api.Refusal;
 import io.gridfold.env.FaultLog;
 import io.gridfold.input.BadInputException;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import tools.jackson.core.JsonGenerator;
 
@@ -73,10 +72,8 @@ final class HttpError extends RuntimeException {
 
   /** Translates any failure. One that nobody expected is logged and becomes a 500. */
   static HttpError of(Throwable failure) {
-    return switch (failure) {
+    return switch (unwrap(failure)) {
       case HttpError error -> error;
-      case CompletionException wrapper when wrapper.getCause() != null ->
-          of(Objects.requireNonNull(wrapper.getCause()));
       case Refusal refusal ->
           new HttpError(
               switch (refusal.reason()) {
@@ -98,10 +95,17 @@ final class HttpError extends RuntimeException {
               bad.line());
 
       default -> {
-        FaultLog.log(failure, System.nanoTime());
+        FaultLog.log(unwrap(failure), System.nanoTime());
         yield new HttpError(Code.INTERNAL, "the node failed on this request; its log says why");
       }
     };
+  }
+
+  /** The failure itself, which a future may have wrapped. */
+  static Throwable unwrap(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() instanceof Throwable cause
+        ? unwrap(cause)
+        : failure;
   }
 
   byte[] toJson() {

@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.WhereText;
@@ -57,13 +58,8 @@ final class KnownTags {
   /** Call it once the node has reached a fresh cut. */
   void requireUnchanged() {
     if (haveChanged()) {
-      throw changed();
+      throw Refusal.TAGS_CHANGED;
     }
-  }
-
-  static HttpError changed() {
-    return new HttpError(
-        HttpError.Code.UNAVAILABLE, "the dataset's tags have just changed; send the request again");
   }
 
   KnownTags renewed() {

@@ -76,6 +76,10 @@ final class MemoryBudget {
       return limitBytes;
     }
 
+    boolean isHalfOfAllFree() {
+      return usedBytes() <= limitBytes / 2;
+    }
+
     /** Whether growing to this size could keep a larger request out, and so must await its turn. */
     boolean needsTurn(long newBytes) {
       return newBytes > Math.max(bytes(), spareBytes) && newBytes <= limitBytes;

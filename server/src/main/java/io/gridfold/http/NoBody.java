@@ -17,7 +17,7 @@ final class NoBody {
       next.run();
       return;
     }
-    exchange.readBody(content -> {
+    exchange.readContent(content -> {
       if (content.content().isReadable()) {
         throw refusal(exchange.request.method());
       }

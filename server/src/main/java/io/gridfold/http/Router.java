@@ -79,10 +79,11 @@ final class Router {
     if (!exchange.permit.admit(parameters)) {
       return;
     }
+    Runnable endpoint = () -> route.endpoint().serve(exchange, parameters);
     if (route.readsBody()) {
-      route.endpoint().serve(exchange, parameters);
+      exchange.kept.serve(endpoint);
     } else {
-      NoBody.require(exchange, () -> route.endpoint().serve(exchange, parameters));
+      NoBody.require(exchange, () -> exchange.kept.serve(endpoint));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.input.InputFormat;
 import io.gridfold.input.Parsed;
@@ -68,9 +69,11 @@ record WriteEndpoint(
           DroppedTags.refuse(exchange.request.headers(), write, bytes, length, batches);
           return batches;
         },
-        batches ->
-            exchange.reserve(
-                BodyParser.storingBytes(batches), () -> join(exchange, write, batches)));
+        batches -> {
+          long storingBytes = BodyParser.storingBytes(batches);
+          long textBytes = exchange.kept.keepWithin(exchange.lease.bytes() - storingBytes);
+          exchange.reserve(storingBytes + textBytes, () -> join(exchange, write, batches));
+        });
   }
 
   /** Asked again before parsing, so that refusing a flood costs little. */
@@ -113,7 +116,7 @@ record WriteEndpoint(
         .datasets()
         .thenApply(all -> {
           if (!write.options().tags().equals(service.tags(write.dataset()))) {
-            throw KnownTags.changed();
+            throw Refusal.TAGS_CHANGED;
           }
           return new Service.Written(all.cut(), all.cut(), 0);
         });

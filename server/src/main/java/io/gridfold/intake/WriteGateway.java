@@ -213,10 +213,12 @@ public final class WriteGateway {
     write
         .done()
         .completeExceptionally(
-            write.mayBeAdded() || !commands.isOutdatedWrite(write.dataset(), write.sending())
+            write.mayBeAdded()
                 ? new Refusal(
                     Reason.UNAVAILABLE, "an admin command ran during the write; send it again")
-                : AdminCommands.outdated(write.sending()));
+                : commands.isOutdatedWrite(write.dataset(), write.sending())
+                    ? AdminCommands.outdated(write.sending())
+                    : Refusal.TAGS_CHANGED);
   }
 
   private void acknowledge(Batch batch, long cut, long earliestCut) {

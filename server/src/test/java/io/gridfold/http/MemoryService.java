@@ -113,6 +113,9 @@ final class MemoryService implements Service {
   @Override
   public CompletableFuture<Written> write(String dataset, Tags readWith, Rows rows) {
     return answer(() -> {
+      if (!readWith.equals(tags(dataset))) {
+        throw Refusal.TAGS_CHANGED;
+      }
       Set<Reading> set = readings.computeIfAbsent(dataset, _ -> new LinkedHashSet<>());
       for (int i = 0; i < rows.size(); i++) {
         set.add(

@@ -1,0 +1,83 @@
+package io.gridfold.http;
+
+import io.gridfold.api.Refusal;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request's endpoint and body, kept so that the node can serve it anew if its dataset's tags turn
+ * out to have changed. The connection's event loop owns it.
+ */
+final class KeptRequest {
+  private final Exchange exchange;
+  private @Nullable Runnable endpoint;
+  private @Nullable Body body;
+
+  KeptRequest(Exchange exchange) {
+    this.exchange = exchange;
+  }
+
+  void serve(Runnable chosen) {
+    endpoint = chosen;
+    chosen.run();
+  }
+
+  void collect(Body collector) {
+    Body earlier = body;
+    body = collector;
+    if (earlier != null) {
+      collector.takeOver(earlier);
+    }
+    if (earlier != null && exchange.isRead()) {
+      collector.accept(LastHttpContent.EMPTY_LAST_CONTENT);
+    } else {
+      exchange.readContent(collector);
+    }
+  }
+
+  /** While a refusal of the head is being confirmed, the body comes, and may yet be needed. */
+  void collectMeanwhile() {
+    if (body == null && exchange.request.method().equals(HttpMethod.POST) && endpoint != null) {
+      forgetIfRefused(() -> body = new Body(exchange, HttpLimits.BODY_BYTES, (_, _) -> {}));
+    }
+    if (body instanceof Body begun && !exchange.isRead()) {
+      exchange.overhear(content -> forgetIfRefused(() -> begun.accept(content)));
+    }
+  }
+
+  private void forgetIfRefused(Runnable step) {
+    try {
+      step.run();
+    } catch (HttpError _) {
+      forget();
+      exchange.overhear(null);
+    }
+  }
+
+  /** Lets go of the body if it is larger, or memory is short. Gives what it still takes. */
+  long keepWithin(long bytes) {
+    if (body != null && body.heapBytes() <= bytes && exchange.lease.isHalfOfAllFree()) {
+      return body.heapBytes();
+    }
+    forget();
+    return 0;
+  }
+
+  void forget() {
+    endpoint = null;
+    body = null;
+  }
+
+  boolean outlives(Throwable failure) {
+    return endpoint != null
+        && (body == null ? 0 : body.length()) == exchange.bodyBytes()
+        && HttpError.unwrap(failure).equals(Refusal.TAGS_CHANGED);
+  }
+
+  void serveAnew() {
+    exchange.lease.resize(body == null ? 0 : body.heapBytes());
+    Objects.requireNonNull(endpoint).run();
+  }
+}
