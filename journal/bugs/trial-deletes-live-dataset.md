@@ -12,6 +12,8 @@
 
 **Cost.** Three messages at level 2. Two old disks that have both missed a start no longer heal from the third by themselves.
 
-**What is left.** In a pair this is just what one old disk gives, which must heal. `aTrialsFolderDoesNotReplaceTheHistoryOfAPair` shows it, and is expected to fail. A trial on 0.5.0 sends no such greeting.
+**In a pair** one foreign start is also what one old disk gives, which must heal. But an old disk's partner still knows its addresses. So a member of a pair keeps the other out if that one was given none of the addresses that it remembers, and the foreign start was at another address than this folder's last. `aTrialsFolderDoesNotReplaceTheHistoryOfAPair` was expected to fail, and passes. A pair that moves twice, and gets a disk from before the first move, now waits for the operator.
+
+**What is left.** A pair whose trial ran at its own addresses. Those two folders are byte for byte those of a pair that restarted, wrote and had one disk put back, which the guarantees say must heal from the newer one. A trial on 0.5.0 sends no such greeting.
 
 **Test.** `EarlyTrialTest`, of whose seven cases six fail without the fix. The script holds.

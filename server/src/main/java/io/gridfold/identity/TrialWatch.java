@@ -103,7 +103,7 @@ final class TrialWatch {
     return doubted.entrySet().stream()
         .filter(peer -> isDenied(peer.getValue()))
         .map(peer ->
-            ("the ledger of node %1$s has starts of most members that their folders never made. If"
+            ("the ledger of node %1$s has starts of other members that their folders never made. If"
                     + " its folder has been in a trial, start %1$s on an empty one. If the other"
                     + " members' folders are old, put their newer ones back, or `gridfold recover` that of %1$s")
                 .formatted(peer.getKey()))
@@ -116,8 +116,19 @@ final class TrialWatch {
         offer.voters().stream().filter(voter -> foreign.getOrDefault(voter, false)).count(), offer);
   }
 
-  private static boolean areMost(long count, FolderGreeting offer) {
-    return count >= Math.max(2, Voters.majority(offer.voters().size()));
+  /** In a pair one old disk gives one such start too, but not at addresses that both have left. */
+  private boolean areMost(long count, FolderGreeting offer) {
+    boolean ranElsewhere = offer.displaced() && offer.voters().stream().anyMatch(this::isElsewhere);
+    return count
+        >= (offer.voters().size() == 2 && ranElsewhere
+            ? 1
+            : Math.max(2, Voters.majority(offer.voters().size())));
+  }
+
+  private boolean isElsewhere(NodeInfo registration) {
+    return registration.id().equals(context.self())
+        && folder.map().node(context.self()) instanceof NodeInfo own
+        && !own.address().equals(registration.address());
   }
 
   /** A sound folder always has the stamp of its last registration. */

@@ -55,9 +55,7 @@ final class EarlyTrialTest {
     scene.assertServe(scene.nodes);
   }
 
-  /** The sound member takes its own folder for an old disk. Waiting would keep the promise too. */
   @Test
-  @ExpectedToFail("answers from the trial's history")
   void aTrialsFolderDoesNotReplaceTheHistoryOfAPair() {
     var pair = new ForkScene(1, 2);
     startWithATrialsFolder(pair, 1, 0, false);
@@ -67,6 +65,11 @@ final class EarlyTrialTest {
       pair.sum(sound)
           .ifPresent(sum -> assertEquals(pair.due, sum, "it answers from the trial's history"));
     }
+    String why = sound.service().orElseThrow().whyUnready();
+    assertTrue(why.contains("on an empty one"), why);
+    pair.nodes.getLast().host().crash();
+    pair.nodes.getLast().host().disk().wipe();
+    pair.assertServe(pair.nodes);
   }
 
   private static Member startWithATrialsFolder(
