@@ -6,12 +6,14 @@
 
 **Cause.** The admin cut orders a deletion against commands, not against writes.
 
-**Fix.** The leader runs a command that drops readings only if it wrote the named cut in the last 5 s, by both its clocks. Otherwise it raises the admin cut, which voids it. With `Gridfold-Meant-At` that cut is the client's own admin cut, so the usual 409 and resend renew it. For other clients the gateway asks for an empty entry, and refuses for 5 s after a stall. The commands wait 6 s before they report a failure in doubt.
+**Fix.** The leader runs a command that drops readings only if it wrote the named cut in the last 5 s, by both its clocks. Otherwise it raises the admin cut, which voids it. With `Gridfold-Meant-At` that cut is the client's own admin cut, so the usual 409 and resend renew it. Other clients are refused for 5 s after a stall. The commands wait 6 s before they report a failure in doubt.
 
-**What lost.** Counting a jump of the wall clock as a stall refused sound retentions in two cases of `RetentionTest`.
+**A plain request that a proxy held** stayed open at first. The gateway dated it on arrival, since its header named only the last command, which may be a year old. Replies now name the node's newest confirmed cut instead, so the header dates the request. It expires like the others, but only if a tile of its dataset has been written or made since that cut. The empty entry is gone.
 
-**Cost.** One more entry, often one more request, and 6 s for a failure.
+**What lost.** Letting every plain request expire by the old header: each first try would get 409, which programs for 0.5.0 need not expect when no other command runs. That was not built. Counting a jump of the wall clock as a stall refused sound retentions in two cases of `RetentionTest`.
 
-**What is left.** A plain client's request that is held outside a paused process: `aPlainDeletionThatAProxyHeldDropsNoLaterReadings` shows it, and is expected to fail. A leader whose two clocks both stand still. A cluster in which a node still runs 0.5.0, as an independent test showed. That node gives the request a fresh cut when it wakes, so no newer leader can tell.
+**Cost.** Often one more request, and 6 s for a failure. Under a feed, a person who copies the number from a 428 by hand has 5 s.
 
-**Test.** `AdminCommandsTest.whatLayAtAPausedNodeDropsNoLaterReadings` and the two after it. `soDoesADeletionJustAfterAStall` asserted the old limit, and now sends the header. `SalvageTest.aChangeThatWasNeverCommittedDropsNothing` now lets the empty entry pass before it cuts the leader off. Both forms of the script hold.
+**What is left.** A leader whose two clocks both stand still. A cluster in which a node still runs 0.5.0, as an independent test showed. That node gives the request a fresh cut when it wakes, so no newer leader can tell.
+
+**Test.** `AdminCommandsTest.whatLayAtAPausedNodeDropsNoLaterReadings` and the two after it. `soDoesADeletionJustAfterAStall` asserted the old limit, and now sends the header. `aPlainDeletionThatAProxyHeldDropsNoLaterReadings` was expected to fail, and passes. Both forms of the script hold.

@@ -127,8 +127,13 @@ public interface Service extends Changes {
    */
   default void confirmNow(long ageNanos) {}
 
-  /** The last cut that ran an admin command, as far as this node knows. */
+  /** A recent cut, after which this node knows of no admin command. */
   long adminCut();
+
+  /** The last cut that ran an admin command, as far as this node knows. */
+  default long commandCut() {
+    return adminCut();
+  }
 
   /**
    * The changes of a client that had seen this {@link #adminCut} when it sent them. A write is

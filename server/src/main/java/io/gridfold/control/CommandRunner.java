@@ -2,17 +2,23 @@ package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.AdminCommands;
+import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Feature;
+import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
+import io.gridfold.ledger.Losses;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.NodeInfo.Drain;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Tags;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +31,9 @@ final class CommandRunner implements Policy {
   private final RecentCuts recentCuts;
   private final Map<String, AdminCommand> commands = new LinkedHashMap<>();
 
+  /** Those of them that came as {@link LeaderMessage.Expiring}. */
+  private final Set<AdminCommand> expiring = new HashSet<>();
+
   CommandRunner(Context context, LastHeartbeats heartbeats) {
     this.context = context;
     this.heartbeats = heartbeats;
@@ -36,9 +45,12 @@ final class CommandRunner implements Policy {
     recentCuts.noteNext();
   }
 
-  void onCommand(AdminCommand command) {
+  void onCommand(AdminCommand command, boolean alwaysExpires) {
     if (command.seenCut() >= context.map().header().commandCut()) {
       commands.put(command.name(), command);
+      if (alwaysExpires) {
+        expiring.add(command);
+      }
     }
   }
 
@@ -57,6 +69,7 @@ final class CommandRunner implements Policy {
       // That outdates it, and gives a client who still waits a recent cut to name.
       draft.commandCut = draft.cut;
     }
+    expiring.clear();
     Clocks clocks = Clocks.read(draft.map, heartbeats);
     // Its sender repeats it, by when a new leader will have heard the clocks.
     commands
@@ -113,7 +126,25 @@ final class CommandRunner implements Policy {
   private boolean hasExpired(AdminCommand command) {
     return context.map().has(Feature.EXPIRING_COMMANDS)
         && AdminCommands.dropsReadings(command, context.map())
-        && !recentCuts.has(command.seenCut());
+        && !recentCuts.has(command.seenCut())
+        && (expiring.contains(command) || mayReachLaterWrites(command));
+  }
+
+  /** A tile that is younger than the command may have taken such writes over from another. */
+  private boolean mayReachLaterWrites(AdminCommand command) {
+    return tilesOf(command)
+        .anyMatch(tile ->
+            Math.max(tile.bornAt(), context.cuts().lastTouch(tile.id())) > command.seenCut());
+  }
+
+  private Stream<Tile> tilesOf(AdminCommand command) {
+    if (command.kind() == AdminCommand.Kind.ACCEPT_LOSS) {
+      return new Losses(context.view()).tiles().stream();
+    }
+    ClusterMap map = context.map();
+    return map.tiling(Objects.requireNonNull(map.dataset(command.name())).id())
+        .shapes()
+        .map(shape -> Objects.requireNonNull(map.tile(shape.tile())));
   }
 
   private static boolean hasRoomForDataset(Draft draft) {

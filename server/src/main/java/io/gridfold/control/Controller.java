@@ -80,8 +80,8 @@ final class Controller {
     due.add(membership);
   }
 
-  void onCommand(AdminCommand command) {
-    commands.onCommand(command);
+  void onCommand(AdminCommand command, boolean alwaysExpires) {
+    commands.onCommand(command, alwaysExpires);
     due.add(commands);
   }
 

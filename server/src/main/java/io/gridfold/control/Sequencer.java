@@ -37,7 +37,6 @@ public final class Sequencer {
   private List<NodeId> voters = List.of();
   private @Nullable Controller controller;
   private boolean proposing;
-  private boolean cutWanted;
   private long cutAtNanos;
   private @Nullable Long timerAtNanos;
 
@@ -74,9 +73,9 @@ public final class Sequencer {
     switch (message) {
       case LeaderMessage.Report report -> onReport(report);
       case LeaderMessage.Join join -> controller.onJoin(join);
-      case LeaderMessage.WantCut _ -> cutWanted = true;
+      case LeaderMessage.Expiring expiring -> controller.onCommand(expiring.command(), true);
       case LeaderMessage.FirstPlaces first -> controller.onFirstPlaces(first);
-      case LeaderMessage.AdminCommand command -> controller.onCommand(command);
+      case LeaderMessage.AdminCommand command -> controller.onCommand(command, false);
     }
     wake();
   }
@@ -174,14 +173,10 @@ public final class Sequencer {
     // Chunks apply before the change, so these would miss the times that their cut makes writable.
     boolean alone = change != null && HorizonMoves.lowers(change, context.map());
     List<ChunkRef> chunks = alone ? List.of() : reports.nextChunks();
-    if (chunks.isEmpty()
-        && change == null
-        && !cutWanted
-        && context.self().equals(context.view().leader())) {
+    if (chunks.isEmpty() && change == null && context.self().equals(context.view().leader())) {
       return;
     }
     proposing = true;
-    cutWanted = false;
     long proposedAtNanos = context.nowNanos();
     reports.onCut(chunks);
     context

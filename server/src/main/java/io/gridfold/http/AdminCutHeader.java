@@ -28,9 +28,14 @@ final class AdminCutHeader {
   static Changes changesFor(Exchange exchange, Service service) {
     return service.sent(
         new Sending(
-            cutIn("Gridfold-Admin-Cut", exchange),
+            namedBy(exchange),
             exchange.connection.adminCut(),
             cutIn("Gridfold-Meant-At", exchange)));
+  }
+
+  /** The request's admin cut, or {@link Changes#ANY_ADMIN_CUT}. */
+  static long namedBy(Exchange exchange) {
+    return cutIn("Gridfold-Admin-Cut", exchange);
   }
 
   private static long cutIn(String header, Exchange exchange) {

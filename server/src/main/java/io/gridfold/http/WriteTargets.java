@@ -15,11 +15,11 @@ import java.util.Objects;
  * again. Thread-safe.
  */
 final class WriteTargets {
-  /** The datasets' ids for the clients that have seen this admin cut. */
-  private record Look(String adminCut, Map<String, Integer> ids) {}
+  /** The datasets' ids for the clients that have seen the command of this cut, and no later one. */
+  private record Look(long commandCut, Map<String, Integer> ids) {}
 
   private final Service service;
-  private volatile Look last = new Look("", Map.of());
+  private volatile Look last = new Look(-1, Map.of());
 
   WriteTargets(Service service) {
     this.service = service;
@@ -33,10 +33,13 @@ final class WriteTargets {
       return;
     }
     String dataset = write.dataset();
-    String adminCut = Long.toString(service.adminCut());
+    long named = AdminCutHeader.namedBy(exchange);
+    boolean reached = named <= service.adminCut();
+    long commandCut = service.commandCut();
     Look look = last;
-    if (look.adminCut.equals(adminCut)
-        && adminCut.equals(headers.get("Gridfold-Admin-Cut"))
+    if (look.commandCut == commandCut
+        && reached
+        && named >= commandCut
         && meant.suitsDataset(look.ids.get(dataset))
         && meant.suits(write.options().tags())) {
       store.run();
@@ -45,7 +48,7 @@ final class WriteTargets {
     exchange.await(
         service.datasets(),
         all -> {
-          last = new Look(adminCut, all.ids());
+          last = new Look(commandCut, all.ids());
           if (!meant.suitsDataset(all.ids().get(dataset))) {
             throw new HttpError(
                 HttpError.Code.NOT_FOUND,

@@ -48,8 +48,8 @@ public final class AdminCommands {
     /** If it drops readings, the cut whose age the leader judges it by. Else 0. */
     long expiresAfterCut;
 
-    /** Whether its client set it no term, so that this node finds it a recent cut. */
-    boolean renews;
+    /** Whether it expires even if nothing has been written since. */
+    boolean alwaysExpires;
 
     Pending(
         AdminCommand command,
@@ -73,6 +73,10 @@ public final class AdminCommands {
   private final Stalls stalls;
   private final Reopenings reopenings = new Reopenings();
   private volatile long lastCut;
+
+  /** The cut up to which commands have been noted, or 0 while some node would call it too high. */
+  private volatile long notedCut;
+
   private volatile Map<String, Tags> tags = Map.of();
 
   public AdminCommands(Context context) {
@@ -148,6 +152,14 @@ public final class AdminCommands {
     return lastCut;
   }
 
+  /**
+   * The cut for clients to name: no command has run after it, as far as this node knows. It follows
+   * the writes too, so it dates a request. Any thread may ask.
+   */
+  public long adminCut() {
+    return Math.max(lastCut, Math.min(notedCut, context.freshness().confirmedCut()));
+  }
+
   /** Whether a write might by now bring back dropped rows. */
   public boolean isOutdatedWrite(String dataset, Sending sending) {
     noteCommands();
@@ -190,6 +202,7 @@ public final class AdminCommands {
         reopenings.onSnapshot(context.map());
       }
     }
+    notedCut = context.map().has(Feature.EXPIRING_COMMANDS) ? context.view().cut() : 0;
   }
 
   /** A client that names no admin cut knows nothing of 409, but sends again after a 503. */
@@ -202,8 +215,8 @@ public final class AdminCommands {
     }
     return new Refusal(
         Reason.OUTDATED,
-        "an admin command has run since the request's Gridfold-Admin-Cut; if the request still"
-            + " stands, send it again with this reply's");
+        "an admin command has run since the request's Gridfold-Admin-Cut, or it drops readings and"
+            + " that cut is over 5 seconds old; if the request still stands, send it again at once with this reply's");
   }
 
   /**
@@ -220,7 +233,7 @@ public final class AdminCommands {
           noteCommands();
           boolean drops = dropsReadings(command, context.map());
           boolean expires = drops && context.map().has(Feature.EXPIRING_COMMANDS);
-          if (seenAdminCut > lastCut && drops) {
+          if (seenAdminCut > adminCut() && drops) {
             done.completeExceptionally(
                 new Refusal(
                     Reason.ADMIN_CUT_REQUIRED,
@@ -255,8 +268,8 @@ public final class AdminCommands {
                     cut + 1,
                     done);
             if (expires) {
-              one.renews = !sending.expires();
-              one.expiresAfterCut = one.renews ? cut + 1 : seenAdminCut;
+              one.alwaysExpires = sending.expires();
+              one.expiresAfterCut = seenAdminCut;
             }
             start(one);
           }
@@ -393,11 +406,6 @@ public final class AdminCommands {
     noteCommands();
     pending.removeIf(one ->
         one.done.isDone() || refuseIfOutdated(one) || settleIfRun(one) || refuseIfBlocked(one));
-    for (Pending one : pending) {
-      if (one.renews && one.expiresAfterCut == context.view().cut()) {
-        send(one);
-      }
-    }
   }
 
   /**
@@ -541,20 +549,11 @@ public final class AdminCommands {
 
   /** No command has run since either cut, or this one, which names an admin cut, would be over. */
   private AdminCommand dated(Pending one) {
-    return one.expiresAfterCut == 0
-        ? one.command
-        : one.command.after(one.renews ? context.view().cut() : one.expiresAfterCut);
+    return one.expiresAfterCut == 0 ? one.command : one.command.after(one.expiresAfterCut);
   }
 
   /** Its cut is confirmed first, so that the entry of any later command comes after that cut. */
   private void send(Pending one) {
-    if (one.renews && stalls.isRecent()) {
-      return;
-    }
-    if (one.expiresAfterCut > context.view().cut()) {
-      context.sendToLeader(new LeaderMessage.WantCut());
-      return;
-    }
     AdminCommand command =
         obstacle(one.command, context.view()) != null
                 && idle(one.command.seenCut()) instanceof AdminCommand standIn
@@ -566,7 +565,8 @@ public final class AdminCommands {
             command.seenCut(),
             () -> {
               if (!one.done.isDone()) {
-                context.sendToLeader(command);
+                context.sendToLeader(
+                    one.alwaysExpires ? new LeaderMessage.Expiring(command) : command);
               }
             });
   }

@@ -61,7 +61,7 @@ public final class Freshness {
   private int attempts;
   private long askedAtNanos;
   private long meanRoundNanos;
-  private long confirmedCut;
+  private volatile long confirmedCut;
   private long confirmedAtNanos;
 
   /** The absent are voters that an operator has declared lost. */
@@ -125,6 +125,7 @@ public final class Freshness {
     }
   }
 
+  /** Any thread may ask. */
   public long confirmedCut() {
     return confirmedCut;
   }

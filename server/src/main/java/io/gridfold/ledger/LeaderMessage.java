@@ -32,8 +32,8 @@ public sealed interface LeaderMessage extends Message {
     }
   }
 
-  /** Asks for an entry, so that a command that expires has a recent cut to name. */
-  record WantCut() implements LeaderMessage {}
+  /** A command that drops readings, and that expires even if nothing is written after its cut. */
+  record Expiring(AdminCommand command) implements LeaderMessage {}
 
   /** Where the rows of a dataset's first large write lie, which waits for a layer drawn by them. */
   record FirstPlaces(int dataset, List<AdminCommand.Place> places) implements LeaderMessage {
@@ -66,7 +66,7 @@ public sealed interface LeaderMessage extends Message {
   /**
    * A change that a client wants. It is void once any command has run after {@code seenCut}, so a
    * delayed copy cannot undo a later one. One that drops readings also expires some seconds after
-   * that cut.
+   * that cut, if a write that it would reach has come since.
    *
    * @param name of the dataset or the node, or the id of the loss
    * @param tags for a declaration, the text of those wanted; for a claim, the quantity

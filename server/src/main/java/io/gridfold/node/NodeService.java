@@ -165,6 +165,11 @@ final class NodeService implements Service {
 
   @Override
   public long adminCut() {
+    return running instanceof RunningNode node ? node.roles.commands.adminCut() : 0;
+  }
+
+  @Override
+  public long commandCut() {
     return running instanceof RunningNode node ? node.roles.commands.lastCut() : 0;
   }
 

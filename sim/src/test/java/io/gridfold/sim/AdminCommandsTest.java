@@ -475,9 +475,20 @@ class AdminCommandsTest {
     await(slow, node -> expiring(node).delete("noise")).join();
   }
 
-  /** With no {@code Gridfold-Meant-At}, it looks just like one that was sent a moment ago. */
+  @ParameterizedTest
+  @ValueSource(strings = {"noise", "ozone"})
+  void aPlainDeletionRunsAtOnceUnderAFeedAndAtLeisureBesideOne(String fed) {
+    world.runFor(60 * SECONDS);
+    await(quick, node -> node.write("noise", oneRow())).join();
+    await(quick, node -> node.write(fed, oneRow())).join();
+    Changes sent = naming(quick.service().orElseThrow());
+    world.runFor((fed.equals("noise") ? 2 : 60) * SECONDS);
+    await(quick, node -> node.write(fed, oneRow())).join();
+    await(quick, _ -> sent.delete("noise")).join();
+    assertEquals(fed.equals("noise") ? 0 : 1, datasetsLater().size());
+  }
+
   @Test
-  @ExpectedToFail("the deletion took a later reading")
   void aPlainDeletionThatAProxyHeldDropsNoLaterReadings() {
     Changes sent = naming(slow.service().orElseThrow());
     world.runFor(60 * SECONDS);

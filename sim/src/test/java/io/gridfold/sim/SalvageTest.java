@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.consensus.ConsensusMessage.RaftAppend;
 import io.gridfold.env.Disk;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.node.Salvage;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
@@ -34,7 +33,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,19 +179,10 @@ class SalvageTest {
     write(100 * DAY_MILLIS);
     List<Member> members = rig.cluster().members();
     Member leader = rig.health().inLedger("leader").getFirst();
-    // The empty entry that dates the command must still pass.
-    var sent = new AtomicBoolean();
-    rig.world()
-        .network()
-        .setWrapper((_, message) -> {
-          sent.compareAndSet(false, message instanceof AdminCommand);
-          return message;
-        });
     rig.world()
         .network()
         .setFilter((from, _, message) ->
-            !(sent.get()
-                && from == leader.host()
+            !(from == leader.host()
                 && message instanceof RaftAppend append
                 && !append.entries().isEmpty()));
     if (deletes) {

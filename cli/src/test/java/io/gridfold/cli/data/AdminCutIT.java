@@ -40,7 +40,11 @@ class AdminCutIT {
     JsonNode error = JsonMapper.shared().readTree(lines.getFirst()).get("error");
     assertEquals("admin_cut_required", error.get("code").asString());
     String shown = error.get("message").asString().replaceFirst(".*send: ", "");
-    assertEquals("428 " + shown.replaceFirst(".*Admin-Cut: (\\d+).*", "$1"), lines.getLast());
+    long shownCut = Long.parseLong(shown.replaceFirst(".*Admin-Cut: (\\d+).*", "$1"));
+    String[] statusAndCut = lines.getLast().split(" ", -1);
+    assertEquals("428", statusAndCut[0]);
+    // A cut may pass between the making of the message and of the header.
+    assertTrue(shownCut <= Long.parseLong(statusAndCut[1]), lines::toString);
     return shown;
   }
 
