@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One manifest's objects, the newest hour first. One that is damaged is named, and holds up no
@@ -50,7 +52,8 @@ final class RepositoryReadings implements SavedReadings {
   private final List<Item> items = new ArrayList<>();
   private final AtomicLong rowsRead = new AtomicLong();
   private volatile long rowsToRead;
-  private int damaged;
+  private final Set<HourObject> damaged = new HashSet<>();
+  private final Set<HourObject> loaded = new HashSet<>();
   private boolean isNoted;
 
   /** With no {@code ids}, a deleted dataset's series are loaded only into a copy for study. */
@@ -62,12 +65,14 @@ final class RepositoryReadings implements SavedReadings {
     requireKnown(ids);
     chosen =
         manifest.series().stream()
-            .filter(one ->
-                ids.isEmpty() ? !one.deleted() || choice.copiesOne() : ids.contains(one.id()))
+            .filter(one -> ids.isEmpty() || ids.contains(one.id()))
+            .flatMap(
+                one -> ids.isEmpty() && !choice.copiesOne() ? one.livingPart() : Stream.of(one))
             .toList();
     if (ids.isEmpty()) {
       manifest.series().stream()
-          .filter(one -> one.deleted() && choice.takes(one.name()))
+          .filter(one -> choice.takes(one.name()))
+          .flatMap(Series::deletedPart)
           .forEach(this::sayDeleted);
     }
     TimeRange times = choice.times();
@@ -154,7 +159,9 @@ final class RepositoryReadings implements SavedReadings {
     try (var progress = new Progress(rowsRead::get, this::shareRead)) {
       for (Item item : items) {
         readNext(
-            reader, rows -> plan.count(item.dataset, choice.of(rows, item.object().fromMillis())));
+            reader,
+            item,
+            rows -> plan.count(item.dataset, choice.of(rows, item.object().fromMillis())));
       }
       Progress.say("Checked " + progress.summary() + ".");
     }
@@ -174,11 +181,11 @@ final class RepositoryReadings implements SavedReadings {
 
   @Override
   public void onLoaded(Gridfold cluster, Map<String, String> ids) {
-    if (!isNoted || damaged > 0) {
+    if (!isNoted) {
       return;
     }
     try {
-      note(cluster, ids, chosen.stream().filter(this::isWithinTimes).toList(), true);
+      note(cluster, ids, chosen.stream().map(one -> one.only(loaded::contains)).toList(), true);
     } catch (IOException | GridfoldException e) {
       Progress.say(
           "The end of the restore is unrecorded, so the repository may keep its readings for longer: "
@@ -186,27 +193,12 @@ final class RepositoryReadings implements SavedReadings {
     }
   }
 
-  private boolean isWithinTimes(Series series) {
-    TimeRange times = choice.times();
-    return series.objects().stream()
-        .allMatch(one ->
-            one.startMillis() >= times.fromMillis() && one.untilMillis() <= times.toMillis());
-  }
-
-  /** Whether a dataset that was merged into has a shorter retention than the saved one. */
-  private boolean keepsLess(Service.DatasetInfo target) {
-    return target.retentionMillis() > 0
-        && datasets.stream()
-            .filter(saved -> saved.name().equals(target.name()))
-            .anyMatch(saved ->
-                saved.retentionMillis() == 0 || saved.retentionMillis() > target.retentionMillis());
-  }
-
   private void note(Gridfold cluster, Map<String, String> ids, List<Series> some, boolean whole)
       throws IOException {
     List<Series> restored =
         some.stream()
             .filter(one -> choice.takes(one.name()) && ids.containsKey(one.name()))
+            .map(one -> one.within(choice.times().fromMillis(), choice.times().toMillis()))
             .toList();
     if (restored.isEmpty()) {
       return;
@@ -215,7 +207,6 @@ final class RepositoryReadings implements SavedReadings {
       Service.Catalog catalog = BackupReader.ofPart(least).catalog();
       Set<String> filled =
           catalog.datasets().stream()
-              .filter(target -> !whole || !keepsLess(target))
               .map(Service.DatasetInfo::name)
               .filter(name -> String.valueOf(catalog.ids().get(name)).equals(ids.get(name)))
               .collect(Collectors.toSet());
@@ -244,6 +235,7 @@ final class RepositoryReadings implements SavedReadings {
       Item item = items.get(i);
       readNext(
           reader,
+          item,
           rows ->
               packer.add(
                   item.dataset,
@@ -255,7 +247,7 @@ final class RepositoryReadings implements SavedReadings {
       if (!endsHour && items.get(i + 1).saved.layer() != item.saved.layer()) {
         packer.flush();
       }
-      if (damaged == 0
+      if (damaged.isEmpty()
           && endsHour
           && (last || System.nanoTime() - reportedAtNanos >= REPORT_NANOS)) {
         packer.flush();
@@ -274,11 +266,12 @@ final class RepositoryReadings implements SavedReadings {
     return new ObjectReader(repository, items.stream().map(Item::object).toList());
   }
 
-  private void readNext(ObjectReader reader, Consumer<Rows> sink) throws IOException {
+  private void readNext(ObjectReader reader, Item item, Consumer<Rows> sink) throws IOException {
     try {
       reader.next(sink.andThen(rows -> rowsRead.addAndGet(rows.size())));
+      loaded.add(item.object());
     } catch (DamagedObjectException e) {
-      damaged++;
+      damaged.add(item.object());
       Progress.say(String.valueOf(e.getMessage()));
     }
   }
@@ -290,10 +283,10 @@ final class RepositoryReadings implements SavedReadings {
 
   @Override
   public void requireWhole() throws IOException {
-    if (damaged > 0) {
+    if (!damaged.isEmpty()) {
       throw new IOException(
           "the backup is not whole: %s could not be read, of the hours named above. All others could"
-              .formatted(Progress.count(damaged, "object")));
+              .formatted(Progress.count(damaged.size(), "object")));
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One backup into a repository. */
 public final class BackupRun {
@@ -114,7 +115,7 @@ public final class BackupRun {
   private Outcome write(Order order, Operator operator, Instant now) throws IOException {
     Predicate<HourObject> isThere = repository.presence(number);
     ClusterState before = fetcher.look();
-    List<Series> older = new Lineage(repository, base, before, notes).judged();
+    var older = new Lineage(repository, base, before, notes);
     var consent = new Consent(operator, base, order, older, before, now.toEpochMilli());
 
     boolean follows = base.cluster().equals(cluster) && base.moment().leadsTo(before.catalog);
@@ -126,17 +127,23 @@ public final class BackupRun {
     Scrub scrub = scrub(base.objects().toList(), isThere, order);
     var mending = new Mending(scrub.damage(), notes);
     Set<Fetcher.Place> places =
-        fetchesAll ? Set.of() : mending.places(older, before, base.damaged());
+        fetchesAll
+            ? Set.of()
+            : mending.places(older.judged(), before, older.restores, base.damaged());
     List<FinishedPart> again = fetcher.fetchAgain(places);
     List<FinishedPart> parts =
         fetcher.fetchAll(adopt(order, fetchesAll ? Moment.EVER : base.moment(), before, isThere));
     List<FinishedPart> fetched = Stream.concat(again.stream(), parts.stream()).toList();
 
     ClusterState state = fetcher.latest();
-    List<Series> all = new Lineage(repository, base, state, _ -> {}).with(objectsOf(fetched));
+    var lineage = new Lineage(repository, base, state, _ -> {});
+    List<Series> all = lineage.with(objectsOf(fetched));
     List<Series> kept =
         mending.withoutReplaced(
-            consent.keep(all, state), state, objectsOf(fetchesAll ? parts : again));
+            consent.keep(all, state, lineage.restores),
+            state,
+            lineage.restores,
+            objectsOf(fetchesAll ? parts : again));
     if (order.full) {
       kept = mending.withoutDamaged(kept, operator);
     }
@@ -173,17 +180,18 @@ public final class BackupRun {
     for (Series series : all) {
       Predicate<Series> isSame = other -> other.id().equals(series.id());
       if (series.deleted() && base.series().stream().filter(isSame).noneMatch(Series::deleted)) {
-        lines.add(wordsFor(series, kept.stream().anyMatch(isSame)).formatted(series.name()));
+        lines.add(
+            wordsFor(kept.stream().filter(isSame).findAny().orElse(null)).formatted(series.name()));
       }
     }
     lines.forEach(notes);
   }
 
-  private static String wordsFor(Series deleted, boolean stays) {
-    if (!stays) {
+  private static String wordsFor(@Nullable Series deleted) {
+    if (deleted == null) {
       return "%s was deleted, so only the earlier backups hold it.";
     }
-    return deleted.fate() == Series.Fate.SET_ASIDE
+    return deleted.objects().stream().anyMatch(object -> object.fate() == HourObject.Fate.SET_ASIDE)
         ? "The deleted %1$s may never have had all the older readings of that name. Those stay until a backup is given --purge %1$s, and restore loads them with --series "
             + deleted.id()
             + "."

@@ -25,16 +25,19 @@ final class Consent {
       BackupRun.Operator operator,
       Manifest last,
       BackupRun.Order order,
-      List<Series> all,
+      Lineage lineage,
       ClusterState state,
       long nowMillis) {
+    List<Series> all = lineage.judged();
     this.operator = operator;
     this.last = last;
     List<Series> purged =
         order.purged().stream().flatMap(name -> toPurge(name, all, state).stream()).toList();
-    wanted = new Keeping(order.keepMillis(), idsOf(purged), nowMillis);
+    var gone = new HashSet<>(idsOf(purged));
+    purged.forEach(series -> series.objects().forEach(object -> gone.add(object.key())));
+    wanted = new Keeping(order.keepMillis(), gone, nowMillis);
     if (wanted.keepMillis() < last.keepMillis()) {
-      ask(losses(all, state));
+      ask(losses(all, state, lineage.restores));
     }
     if (!purged.isEmpty()) {
       operator.confirmPurge(purged);
@@ -42,12 +45,12 @@ final class Consent {
   }
 
   /** What the backup keeps. It asks again if the cluster has since put other series at stake. */
-  List<Series> keep(List<Series> all, ClusterState state) {
-    List<Series> losses = losses(all, state);
+  List<Series> keep(List<Series> all, ClusterState state, Restores restores) {
+    List<Series> losses = losses(all, state, restores);
     if (!shortened.containsAll(idsOf(losses))) {
       ask(losses);
     }
-    return wanted.apply(all, state);
+    return wanted.apply(all, state, restores);
   }
 
   private void ask(List<Series> losses) {
@@ -56,15 +59,15 @@ final class Consent {
   }
 
   /** Each with the objects that lose some or all of their readings. */
-  private List<Series> losses(List<Series> all, ClusterState state) {
+  private List<Series> losses(List<Series> all, ClusterState state, Restores restores) {
     var keptFrom = new HashMap<String, Long>();
-    wanted.apply(all, state).stream()
+    wanted.apply(all, state, restores).stream()
         .flatMap(series -> series.objects().stream())
         .forEach(object -> keptFrom.put(object.key(), object.fromMillis()));
     Predicate<HourObject> loses =
         object -> keptFrom.getOrDefault(object.key(), Long.MAX_VALUE) > object.fromMillis();
     return new Keeping(last.keepMillis(), wanted.purged(), wanted.nowMillis())
-        .apply(all, state).stream()
+        .apply(all, state, restores).stream()
             .map(series -> series.with(series.objects().stream().filter(loses).toList()))
             .filter(series -> !series.objects().isEmpty())
             .toList();
@@ -74,7 +77,7 @@ final class Consent {
   private static List<Series> toPurge(String name, List<Series> all, ClusterState state) {
     List<Series> named = all.stream().filter(series -> series.name().equals(name)).toList();
     List<Series> chosen =
-        state.named(name) == null ? named : named.stream().filter(Series::deleted).toList();
+        state.named(name) == null ? named : named.stream().flatMap(Series::deletedPart).toList();
     if (chosen.isEmpty()) {
       throw new IllegalArgumentException(
           "--purge takes a deleted dataset, and the newest backup has none named " + name);

@@ -1,5 +1,6 @@
 package io.gridfold.cli.repository;
 
+import io.gridfold.reading.Hours;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,9 +34,18 @@ record FirstFormat(
   record OldObject(String key, long hour, long bytes, long rows, long fromMillis) {}
 
   /** A restore's note, with the ids of the datasets that it began to fill, by their names. */
-  record Restore(Moment at, Map<String, String> ids) {
+  record Note(Moment at, Map<String, String> ids) {
+    List<Restores.Restore> restores(List<Series> all, String cluster) {
+      return all.stream()
+          .flatMap(series ->
+              targetOf(series, cluster)
+                  .map(target -> Restores.Restore.of(target, List.of(series), false, 0))
+                  .stream())
+          .toList();
+    }
+
     /** It filled them from the series of those names, but not from one that was begun later. */
-    Optional<Sighting> targetOf(Series series, String cluster) {
+    private Optional<Sighting> targetOf(Series series, String cluster) {
       Sighting source = series.source();
       return Optional.ofNullable(ids.get(series.name()))
           .map(Integer::parseInt)
@@ -57,7 +67,7 @@ record FirstFormat(
       // That release took all series of one name for one dataset.
       List<Sighting> kin =
           series.stream()
-              .skip(all.size())
+              .skip(all.size() + 1L)
               .filter(one -> one.name.equals(old.name))
               .map(OldSeries::source)
               .toList();
@@ -65,16 +75,25 @@ record FirstFormat(
           new Series(
               MARK + Series.idFrom(dataset + "/" + seen.merge(dataset, 1, Integer::sum)),
               old.name,
+              MARK + old.name,
               old.source(),
-              List.of(),
+              old.source(),
               kin,
-              Series.Fate.LIVING,
+              false,
               old.retentionMillis,
               old.tags,
               old.objects.stream()
                   .map(one ->
                       new HourObject(
-                          one.key, one.hour, one.bytes, one.rows, one.fromMillis, old.lastFall))
+                          one.key,
+                          one.hour,
+                          one.bytes,
+                          one.rows,
+                          one.fromMillis,
+                          (one.hour + 1) * Hours.HOUR_MILLIS,
+                          0,
+                          old.lastFall,
+                          HourObject.Fate.LIVING))
                   .toList()));
     }
     return new Manifest(

@@ -8,26 +8,53 @@ import java.time.Instant;
  *
  * @param hour its number, from 1970 on
  * @param fromMillis its earlier readings are no longer kept; 0 while all are
+ * @param untilMillis all its readings are earlier
+ * @param cut it was fetched at this cut or a later one
  * @param lastFall the number of the last fall of its dataset's horizon before it was fetched
  */
 public record HourObject(
-    String key, long hour, long bytes, long rows, long fromMillis, int lastFall) {
+    String key,
+    long hour,
+    long bytes,
+    long rows,
+    long fromMillis,
+    long untilMillis,
+    long cut,
+    int lastFall,
+    Fate fate) {
+  /** What the operator has done with its readings. A plain restore loads only the living. */
+  public enum Fate {
+    LIVING,
+    /** A related dataset was deleted, but nothing proves that it had these readings. */
+    SET_ASIDE,
+    /** A dataset that had them all was deleted. */
+    DELETED
+  }
+
   public long startMillis() {
     return hour * Hours.HOUR_MILLIS;
   }
 
-  public long untilMillis() {
-    return startMillis() + Hours.HOUR_MILLIS;
+  public long keptFromMillis() {
+    return Math.max(fromMillis, startMillis());
   }
 
-  long keptFromMillis() {
-    return Math.max(fromMillis, startMillis());
+  boolean isLiving() {
+    return fate == Fate.LIVING;
+  }
+
+  boolean isWithin(long leastMillis, long endMillis) {
+    return keptFromMillis() >= leastMillis && untilMillis <= endMillis;
   }
 
   HourObject keptFrom(long millis) {
     return millis <= keptFromMillis()
         ? this
-        : new HourObject(key, hour, bytes, rows, millis, lastFall);
+        : new HourObject(key, hour, bytes, rows, millis, untilMillis, cut, lastFall, fate);
+  }
+
+  HourObject with(Fate newFate) {
+    return new HourObject(key, hour, bytes, rows, fromMillis, untilMillis, cut, lastFall, newFate);
   }
 
   @Override

@@ -8,65 +8,64 @@ import java.util.function.ToLongFunction;
 
 /**
  * The one place that decides which sound readings leave a repository. One goes only if it is
- * purged, or if its cluster has dropped it and it is older than the keep.
+ * purged, or if it is older than the keep and a dataset that provably had it was deleted or has a
+ * retention that it is past.
  *
  * @param keepMillis 0 if none was given
- * @param purged the ids of the series that go whole
+ * @param purged the keys of the objects that go whatever their age, and the ids of their series
  * @param nowMillis by this machine's clock
  */
 record Keeping(long keepMillis, Set<String> purged, long nowMillis) {
   /** What is left of some series, which the cluster has {@linkplain Series#judgedBy judged}. */
-  List<Series> apply(List<Series> all, ClusterState state) {
+  List<Series> apply(List<Series> all, ClusterState state, Restores restores) {
     long clusterMillis =
         state.catalog.datasets().stream()
             .flatMapToLong(one -> timeBy(one).stream())
             .min()
             .orElse(0);
     return all.stream()
-        .filter(series -> !purged.contains(series.id()))
-        .map(series -> trim(series, state, clusterMillis))
+        .map(series -> series.only(object -> !purged.contains(object.key())))
+        .map(series -> trim(series, state, restores.of(series).living(state), clusterMillis))
         .filter(series -> !series.objects().isEmpty() || describesDataset(series, state))
         .toList();
   }
 
   /** Whether a restore needs it for a dataset's retention and tags. */
-  private static boolean describesDataset(Series series, ClusterState state) {
-    return !series.deleted()
-        && (state.named(series.name()) == null || state.find(series.source()) != null);
+  private boolean describesDataset(Series series, ClusterState state) {
+    return state.named(series.name()) == null
+        ? !series.deleted() && !purged.contains(series.id())
+        : state.find(series.source()) != null;
   }
 
-  private Series trim(Series series, ClusterState state, long clusterMillis) {
-    if (series.fate() == Series.Fate.SET_ASIDE) {
-      return trim(
-          series, _ -> Math.min(ownHorizon(series, clusterMillis), uncoveredBefore(clusterMillis)));
-    }
-    if (series.deleted()) {
-      return trim(series, _ -> uncoveredBefore(clusterMillis));
-    }
-    if (!(state.named(series.name()) instanceof Service.DatasetInfo dataset)) {
-      // It is a lost cluster's, and may be yet to be restored.
-      return series;
-    }
-    long timeMillis = timeBy(dataset).orElse(clusterMillis);
-    if (!(series.holderIn(state) instanceof Sighting holder)) {
-      // A dataset that may never have had all of it cannot shorten its retention.
-      long droppedMillis = Math.min(ownHorizon(series, timeMillis), dataset.horizonMillis());
-      return trim(series, _ -> Math.min(droppedMillis, uncoveredBefore(timeMillis)));
-    }
-    boolean isSource = holder.hasIdOf(series.source());
-    return trim(
-        series,
+  private Series trim(Series series, ClusterState state, Restores restores, long clusterMillis) {
+    Service.DatasetInfo dataset = state.named(series.name());
+    long timeMillis = dataset == null ? clusterMillis : timeBy(dataset).orElse(clusterMillis);
+    boolean isOwn = state.knows(series.source());
+    boolean isSource = state.find(series.source()) != null;
+    ToLongFunction<HourObject> ofLiving =
         object -> {
+          if (dataset == null) {
+            // It is a lost cluster's, and may be yet to be restored.
+            return 0;
+          }
+          int fall = Math.max(isSource ? object.lastFall() : 0, restores.lastFall(object));
           long droppedMillis =
-              ClusterState.droppedBefore(dataset, isSource ? object.lastFall() : holder.lastFall());
+              isOwn || restores.loaded(object).isPresent()
+                  ? ClusterState.droppedBefore(dataset, fall)
+                  : Math.min(ownHorizon(series, timeMillis), dataset.horizonMillis());
           return Math.min(droppedMillis, uncoveredBefore(Math.max(timeMillis, droppedMillis)));
-        });
-  }
-
-  private static Series trim(Series series, ToLongFunction<HourObject> fromMillis) {
+        };
     return series.with(
         series.objects().stream()
-            .map(object -> object.keptFrom(fromMillis.applyAsLong(object)))
+            .map(object ->
+                object.keptFrom(
+                    switch (object.fate()) {
+                      case LIVING -> ofLiving.applyAsLong(object);
+                      case SET_ASIDE ->
+                          Math.min(
+                              ownHorizon(series, clusterMillis), uncoveredBefore(clusterMillis));
+                      case DELETED -> uncoveredBefore(clusterMillis);
+                    }))
             .filter(object -> object.fromMillis() < object.untilMillis())
             .toList());
   }

@@ -4,6 +4,7 @@ import io.gridfold.api.Service;
 import io.gridfold.reading.Rows;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +15,6 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,16 +33,42 @@ final class Lineage {
     }
   }
 
+  private static final int SAMPLE_READINGS = 10_000;
+
   private final Repository repository;
   private final ClusterState state;
   private final List<Series> judged;
+  final Restores restores;
 
   Lineage(Repository repository, Manifest last, ClusterState state, Consumer<String> notes)
       throws IOException {
     this.repository = repository;
     this.state = state;
-    var restores = repository.restores(state.cluster, notes);
-    judged = judge(last.series().stream().map(restores).toList());
+    restores = repository.restores(state, last.series(), notes);
+    judged = judge(withTargets(last.series()));
+  }
+
+  /**
+   * The first backup that meets a restore makes its target kin of the whole family. Series that
+   * join the family later have nothing to do with that dataset.
+   */
+  private List<Series> withTargets(List<Series> all) {
+    var byFamily = new HashMap<String, List<Sighting>>();
+    for (Series series : all) {
+      restores.of(series).all().stream()
+          .map(Restores.Restore::target)
+          .filter(target -> !series.kin().contains(target))
+          .forEach(byFamily.computeIfAbsent(series.family(), _ -> new ArrayList<>())::add);
+    }
+    return all.stream()
+        .map(one ->
+            one.related(
+                one.family(),
+                Stream.concat(
+                        one.kin().stream(), byFamily.getOrDefault(one.family(), List.of()).stream())
+                    .distinct()
+                    .toList()))
+        .toList();
   }
 
   /** The last backup's series, each marked as deleted or not. */
@@ -68,48 +94,50 @@ final class Lineage {
                   current.get(dataset.name()), () -> Series.begin(dataset, now))
               .continued(dataset, now, added.getOrDefault(now.id(), List.of())));
     }
+    var joining = new HashSet<String>();
+    current.values().forEach(one -> joining.add(one.family()));
+    for (Series older : judged) {
+      if (current.get(older.name()) instanceof Series namesake
+          && !joining.contains(older.family())
+          && (older.datasets().anyMatch(one -> state.find(one) != null)
+              || sharesReadings(namesake, older.only(HourObject::isLiving)))) {
+        joining.add(older.family());
+      }
+    }
     var all = new ArrayList<Series>();
     for (Series older : judged) {
       Series namesake = current.get(older.name());
-      if (namesake == null) {
+      if (namesake == null || !joining.contains(older.family())) {
         all.add(older);
       } else if (!namesake.id().equals(older.id())) {
-        boolean inherits =
-            !older.deleted() && !older.livesIn(state) && sharesReadings(namesake, older);
-        all.add(inherits ? older.withKin(List.of(namesake.source())) : older);
+        all.add(older.related(namesake.family(), kinWith(older, namesake.source())));
       }
     }
     all.addAll(current.values());
     return judge(all);
   }
 
-  private List<Series> judge(List<Series> all) {
-    Map<String, List<Series>> byName = all.stream().collect(Collectors.groupingBy(Series::name));
-    return all.stream()
-        .map(
-            one -> one.deleted() ? one : withHeirs(one, byName.getOrDefault(one.name(), List.of())))
-        .map(one -> one.judgedBy(state))
-        .toList();
-  }
-
   /**
-   * A dataset that stands for a series also stands for those that the series' source stood for,
-   * though their readings may have expired long before it was made.
+   * A cluster forgets its oldest moments, and older folders lack the newest. So the first sighting
+   * of a dataset stays, and this one replaces the last backup's.
    */
-  private static Series withHeirs(Series series, List<Series> namesakes) {
-    List<Sighting> known = series.datasets().toList();
-    List<Sighting> heirs =
-        namesakes.stream()
-            .filter(other -> known.stream().anyMatch(other.source()::hasIdOf))
-            .flatMap(Series::datasets)
-            .filter(one -> known.stream().noneMatch(one::hasIdOf))
-            .toList();
-    return heirs.isEmpty() ? series : withHeirs(series.withKin(heirs), namesakes);
+  private List<Sighting> kinWith(Series series, Sighting now) {
+    var kin = new ArrayList<>(series.kin());
+    series.kin().stream()
+        .filter(one -> state.find(one) != null)
+        .skip(1)
+        .filter(one -> restores.all().stream().noneMatch(restore -> restore.target().equals(one)))
+        .forEach(kin::remove);
+    return Stream.concat(kin.stream(), Stream.of(now)).distinct().toList();
+  }
+
+  private List<Series> judge(List<Series> all) {
+    return all.stream().map(one -> one.judgedBy(state, restores)).toList();
   }
 
   /**
-   * A restore with a key that may only read leaves no note, and nor does a move by a file. So this
-   * looks for readings of the older series in the first and the last hour that both have.
+   * A move by a file leaves no note. So this looks for readings of the older series in the first
+   * and the last hour that both have.
    */
   private boolean sharesReadings(Series current, Series older) throws IOException {
     long leastMillis = Objects.requireNonNull(state.find(current.source())).horizonMillis();
@@ -117,11 +145,17 @@ final class Lineage {
     shared.retainAll(hoursOf(older));
     for (long hour : shared.isEmpty() ? shared : List.of(shared.last(), shared.first())) {
       var sample = new HashSet<Reading>();
-      Predicate<Rows> takeSample =
-          rows ->
-              sample.addAll(
-                  Reading.allOf(rows).filter(one -> one.timeMillis >= leastMillis).toList());
-      if (read(older, hour, takeSample)
+      var _ =
+          read(
+              older,
+              hour,
+              rows -> {
+                Reading.allOf(rows)
+                    .filter(one -> one.timeMillis >= leastMillis)
+                    .forEach(sample::add);
+                return sample.size() >= SAMPLE_READINGS;
+              });
+      if (!sample.isEmpty()
           && read(current, hour, rows -> Reading.allOf(rows).anyMatch(sample::contains))) {
         return true;
       }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -19,14 +20,28 @@ import java.util.stream.Stream;
  */
 record Mending(Map<String, DamagedObjectException> damage, Consumer<String> notes) {
   /** What to fetch again. An earlier backup has done so for the objects that are {@code known}. */
-  Set<Fetcher.Place> places(List<Series> all, ClusterState state, Set<String> known) {
+  Set<Fetcher.Place> places(
+      List<Series> all, ClusterState state, Restores restores, Set<String> known) {
     return all.stream()
-        .filter(series -> state.find(series.source()) != null)
         .flatMap(series ->
             series.objects().stream()
                 .filter(object -> isDamaged(object) && !known.contains(object.key()))
+                .filter(object -> holderOf(object, series, state, restores).isPresent())
                 .map(object -> new Fetcher.Place(series.name(), object.hour())))
         .collect(Collectors.toSet());
+  }
+
+  /** The cluster's dataset, at a moment when it had all of an object's readings. */
+  private static Optional<Sighting> holderOf(
+      HourObject object, Series series, ClusterState state, Restores restores) {
+    return state.find(series.source()) != null
+        ? Optional.of(
+            new Sighting(
+                state.cluster,
+                new Moment(object.cut(), state.catalog.writerOf(object.cut())),
+                series.source().id(),
+                object.lastFall()))
+        : restores.of(series).living(state).loaded(object);
   }
 
   /**
@@ -35,20 +50,36 @@ record Mending(Map<String, DamagedObjectException> damage, Consumer<String> note
    * @param fetched objects with all that the cluster holds of their hours, by their datasets' ids
    */
   List<Series> withoutReplaced(
-      List<Series> all, ClusterState state, Map<Integer, List<HourObject>> fetched) {
+      List<Series> all,
+      ClusterState state,
+      Restores restores,
+      Map<Integer, List<HourObject>> fetched) {
     return without(
         all,
         (series, object) ->
-            state.find(series.source()) instanceof Service.DatasetInfo dataset
-                && isReplaced(
-                    object, series, dataset, fetched.getOrDefault(series.source().id(), List.of())),
+            holderOf(object, series, state, restores)
+                .filter(holder ->
+                    isReplaced(
+                        object,
+                        series,
+                        holder,
+                        Objects.requireNonNull(state.named(series.name())),
+                        fetched.getOrDefault(holder.id(), List.of())))
+                .isPresent(),
         "Its readings were fetched again.");
   }
 
   private boolean isReplaced(
-      HourObject object, Series series, Service.DatasetInfo dataset, List<HourObject> fetched) {
+      HourObject object,
+      Series series,
+      Sighting holder,
+      Service.DatasetInfo dataset,
+      List<HourObject> fetched) {
     long rows = rowsIn(fetched, object.hour());
-    long savedRows = rowsIn(series.objects(), object.hour()) - rows;
+    long savedRows =
+        rowsIn(
+            series.only(one -> one.hour() == object.hour() && !fetched.contains(one)).objects(),
+            object.hour());
     // A cluster also lacks readings whose loss was accepted, which only their number shows. The
     // hour's other readings can hide that, so one that may be sound goes only if none is missing.
     boolean areEnough =
@@ -56,7 +87,7 @@ record Mending(Map<String, DamagedObjectException> damage, Consumer<String> note
             ? rows >= savedRows
             : object.fromMillis() > 0 || rows >= object.rows();
     return areEnough
-        && object.keptFromMillis() >= ClusterState.droppedBefore(dataset, object.lastFall());
+        && object.keptFromMillis() >= ClusterState.droppedBefore(dataset, holder.lastFall());
   }
 
   private static long rowsIn(List<HourObject> objects, long hour) {

@@ -22,6 +22,7 @@ final class ObjectWriter implements Closeable {
 
   private long bytes;
   private long rows;
+  private long untilMillis;
 
   ObjectWriter(ObjectStore store, int backup, String dataset, long hour) {
     this.store = store;
@@ -29,10 +30,11 @@ final class ObjectWriter implements Closeable {
     key = Repository.newKey(backup, dataset, hour);
   }
 
-  void add(byte[] frame, int frameRows) throws IOException {
+  void add(byte[] frame, int frameRows, long latestMillis) throws IOException {
     Frames.seal(frame, key, bytes);
     bytes += frame.length;
     rows += frameRows;
+    untilMillis = Math.max(untilMillis, latestMillis + 1);
     for (int at = 0; at < frame.length; ) {
       int length = Math.min(frame.length - at, ObjectStore.Upload.PIECE_BYTES - piece.size());
       piece.write(frame, at, length);
@@ -63,10 +65,11 @@ final class ObjectWriter implements Closeable {
     return piece.size();
   }
 
-  HourObject finish(int lastFall) throws IOException {
+  HourObject finish(long cut, int lastFall) throws IOException {
     Tasks.resultOf(appending);
     upload().finish(piece.toByteArray());
-    return new HourObject(key, hour, bytes, rows, 0, lastFall);
+    return new HourObject(
+        key, hour, bytes, rows, 0, untilMillis, cut, lastFall, HourObject.Fate.LIVING);
   }
 
   private ObjectStore.Upload upload() throws IOException {

@@ -24,7 +24,7 @@ final class PartWriter implements Closeable {
 
   private record Place(String dataset, long hour) {}
 
-  private record Packed(Place place, byte[] frame, int rows) {}
+  private record Packed(Place place, byte[] frame, int rows, long latestMillis) {}
 
   private final ObjectStore store;
   private final int backup;
@@ -75,7 +75,11 @@ final class PartWriter implements Closeable {
     byHour.forEach((hour, numbers) -> {
       int[] chosen = numbers.build().toArray();
       frames.add(
-          new Packed(new Place(page.dataset(), hour), Frames.pack(rows, chosen), chosen.length));
+          new Packed(
+              new Place(page.dataset(), hour),
+              Frames.pack(rows, chosen),
+              chosen.length,
+              IntStream.of(chosen).mapToLong(row -> rows.timeMillis()[row]).max().orElseThrow()));
     });
     return frames;
   }
@@ -96,7 +100,7 @@ final class PartWriter implements Closeable {
             : new ObjectWriter(store, backup, place.dataset, place.hour);
     open.putLast(place, object);
     gatheredBytes -= object.gatheredBytes();
-    object.add(packed.frame, packed.rows);
+    object.add(packed.frame, packed.rows, packed.latestMillis);
     gatheredBytes += object.gatheredBytes();
     if (object.isFull()) {
       finishObject(place);
@@ -112,7 +116,7 @@ final class PartWriter implements Closeable {
       Sighting dataset = state.sight(Objects.requireNonNull(state.named(place.dataset)));
       finished
           .computeIfAbsent(dataset.id(), _ -> new ArrayList<>())
-          .add(object.finish(dataset.lastFall()));
+          .add(object.finish(dataset.at().cut(), dataset.lastFall()));
     }
   }
 

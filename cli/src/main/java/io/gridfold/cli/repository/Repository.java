@@ -1,6 +1,7 @@
 package io.gridfold.cli.repository;
 
 import io.gridfold.api.Service;
+import io.gridfold.cli.repository.Restores.Restore;
 import io.gridfold.reading.Hours;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -18,12 +19,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -54,20 +53,6 @@ public final class Repository implements Closeable {
   private static final Pattern OWN_KEY =
       Pattern.compile(
           "(?:manifests/|parts/|sweeps/|readings/[\\w.-]+/[-\\d]+/\\d\\dT\\d\\d-)(\\d{8})(?:-\\w+)?\\.(?:rows|json\\.gz(?:\\.\\w+\\.part)?)");
-
-  /**
-   * A restore's note.
-   *
-   * @param holders the datasets that it fills, by the ids of the series that it fills them from
-   * @param whole whether it has loaded all of those series
-   */
-  private record Restore(Map<String, Sighting> holders, boolean whole) {
-    Series addTo(Series series) {
-      List<Sighting> targets =
-          holders.get(series.id()) instanceof Sighting one ? List.of(one) : List.of();
-      return whole ? series.withHolders(targets) : series.withKin(targets);
-    }
-  }
 
   /** Another run has taken a backup's number. */
   static final class OvertakenException extends IOException {
@@ -239,59 +224,59 @@ public final class Repository implements Closeable {
         toBytes(value));
   }
 
-  /** Records that a cluster's datasets of their names are about to get readings of some series. */
+  /** Records that a cluster's datasets of their names are about to get these series' objects. */
   public void noteRestoreBegun(String cluster, Service.Catalog catalog, List<Series> restored)
       throws IOException {
     note(cluster, catalog, restored, false);
   }
 
-  /** Records that they have got all of them. */
+  /** Records that they have acknowledged every reading of these objects. */
   public void noteRestore(String cluster, Service.Catalog catalog, List<Series> restored)
       throws IOException {
     note(cluster, catalog, restored, true);
   }
 
-  private void note(String cluster, Service.Catalog catalog, List<Series> restored, boolean whole)
+  private void note(String cluster, Service.Catalog catalog, List<Series> restored, boolean loaded)
       throws IOException {
     var state = new ClusterState(cluster, catalog);
-    var holders = new TreeMap<String, Sighting>();
-    for (Series series : restored) {
-      if (state.named(series.name()) instanceof Service.DatasetInfo dataset) {
-        holders.put(series.id(), state.sight(dataset));
-      }
-    }
+    var restores = new ArrayList<Restore>();
+    int newest = newestBackup();
+    restored.stream()
+        .collect(Collectors.groupingBy(Series::name))
+        .forEach((name, some) -> {
+          if (state.named(name) instanceof Service.DatasetInfo dataset) {
+            // A write is acknowledged even if its readings are too old to be stored.
+            long leastMillis = loaded ? ClusterState.droppedBefore(dataset, 0) : 0;
+            restores.add(
+                Restore.of(
+                    state.sight(dataset),
+                    some.stream().map(one -> one.within(leastMillis, Long.MAX_VALUE)).toList(),
+                    loaded,
+                    newest));
+          }
+        });
     store.putIfAbsent(
-        RESTORES + "/" + cluster + "/" + randomName() + JSON_END,
-        toBytes(new Restore(holders, whole)));
+        RESTORES + "/" + cluster + "/" + randomName() + JSON_END, toBytes(new Restores(restores)));
   }
 
-  /** Adds to a series the datasets of a cluster that it was restored into. */
-  UnaryOperator<Series> restores(String cluster, Consumer<String> onDamage) throws IOException {
-    var restores = new ArrayList<UnaryOperator<Series>>();
-    for (String key : store.list(RESTORES + "/" + cluster).keySet()) {
+  /** The restores of some series that are part of a cluster's history. */
+  Restores restores(ClusterState state, List<Series> series, Consumer<String> onDamage)
+      throws IOException {
+    var restores = new ArrayList<Restore>();
+    for (String key : store.list(RESTORES + "/" + state.cluster).keySet()) {
       try {
         if (key.endsWith(JSON_END)) {
-          restores.add(restore(cluster, readJson(key)));
+          JsonNode note = readJson(key);
+          restores.addAll(
+              note.has("ids")
+                  ? JSON.treeToValue(note, FirstFormat.Note.class).restores(series, state.cluster)
+                  : JSON.treeToValue(note, Restores.class).all());
         }
       } catch (DamagedObjectException e) {
         onDamage.accept(e.getMessage() + ". This note of a restore is passed over.");
       }
     }
-    return series -> {
-      Series noted = series;
-      for (UnaryOperator<Series> restore : restores) {
-        noted = restore.apply(noted);
-      }
-      return noted;
-    };
-  }
-
-  private static UnaryOperator<Series> restore(String cluster, JsonNode note) {
-    if (!note.has("holders")) {
-      var old = JSON.treeToValue(note, FirstFormat.Restore.class);
-      return series -> series.withKin(old.targetOf(series, cluster).stream().toList());
-    }
-    return JSON.treeToValue(note, Restore.class)::addTo;
+    return new Restores(restores.stream().filter(one -> state.knows(one.target())).toList());
   }
 
   /** What tries at a backup have finished, but for those of the first format. */

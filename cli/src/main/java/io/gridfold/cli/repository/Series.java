@@ -1,50 +1,45 @@
 package io.gridfold.cli.repository;
 
 import io.gridfold.api.Service;
+import io.gridfold.cli.repository.HourObject.Fate;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a repository holds of one dataset in one history of one cluster.
  *
  * @param id the same in every manifest
+ * @param family the same for series that may have copies of one another's readings
+ * @param first the dataset at its first backup, which older folders may still know
  * @param source the dataset, at the cut up to which the objects have its readings
- * @param holders the datasets that all of it was restored into. Only they and the source can make
- *     its readings leave
- * @param kin the datasets that stand for it, but may never have had all of it: the source when it
- *     was first backed up, those that a restore began to fill, and those that {@link Lineage}
- *     infers
+ * @param kin the other datasets that may have had some of its readings
+ * @param deleted whether a plain restore leaves all of it out
  * @param tags what the rows' codes mean, as {@link io.gridfold.reading.Tags#text} gives it
  */
 public record Series(
     String id,
     String name,
+    String family,
+    Sighting first,
     Sighting source,
-    List<Sighting> holders,
     List<Sighting> kin,
-    Fate fate,
+    boolean deleted,
     long retentionMillis,
     String tags,
     List<HourObject> objects) {
-  /** What had become of its datasets, by the last cluster that knew any of them. */
-  public enum Fate {
-    LIVING,
-    /** Only kin were deleted, so it may have readings that nobody has deleted. */
-    SET_ASIDE,
-    DELETED
-  }
-
   static Series begin(Service.DatasetInfo dataset, Sighting source) {
+    String id = idFrom(Repository.randomName());
     return new Series(
-        idFrom(Repository.randomName()),
+        id,
         dataset.name(),
+        id,
+        source,
         source,
         List.of(),
-        List.of(source),
-        Fate.LIVING,
+        false,
         dataset.retentionMillis(),
         dataset.tags().text(),
         List.of());
@@ -60,64 +55,78 @@ public record Series(
     return new Series(
         id,
         name,
+        family,
+        first,
         later,
-        holders,
         kin,
-        Fate.LIVING,
+        false,
         dataset.retentionMillis(),
         dataset.tags().text(),
         Stream.concat(objects.stream(), added.stream()).toList());
   }
 
   Series with(List<HourObject> others) {
-    return new Series(id, name, source, holders, kin, fate, retentionMillis, tags, others);
+    return with(deleted, others);
   }
 
-  Series withHolders(List<Sighting> more) {
+  private Series with(boolean isDeleted, List<HourObject> others) {
     return new Series(
-        id, name, source, union(holders, more), kin, fate, retentionMillis, tags, objects);
+        id, name, family, first, source, kin, isDeleted, retentionMillis, tags, others);
   }
 
-  Series withKin(List<Sighting> more) {
+  Series related(String newFamily, List<Sighting> newKin) {
     return new Series(
-        id, name, source, holders, union(kin, more), fate, retentionMillis, tags, objects);
+        id, name, newFamily, first, source, newKin, deleted, retentionMillis, tags, objects);
   }
 
-  private static List<Sighting> union(List<Sighting> some, List<Sighting> more) {
-    return Stream.concat(some.stream(), more.stream()).distinct().toList();
+  public Series only(Predicate<HourObject> wanted) {
+    return with(objects.stream().filter(wanted).toList());
   }
 
-  /** Whether a plain restore leaves it out. */
-  public boolean deleted() {
-    return fate != Fate.LIVING;
+  /** With only the objects that have no reading outside these times. */
+  public Series within(long fromMillis, long untilMillis) {
+    return only(object -> object.isWithin(fromMillis, untilMillis));
   }
 
-  /** Its source, holders and kin. */
+  /** What a plain restore loads of it, if anything. */
+  public Stream<Series> livingPart() {
+    return deleted ? Stream.empty() : Stream.of(only(HourObject::isLiving));
+  }
+
+  /** What a plain restore leaves out, if anything. */
+  public Stream<Series> deletedPart() {
+    List<HourObject> left = objects.stream().filter(object -> !object.isLiving()).toList();
+    return deleted || !left.isEmpty() ? Stream.of(with(true, left)) : Stream.empty();
+  }
+
+  /** Its source and kin. */
   Stream<Sighting> datasets() {
-    return Stream.of(List.of(source), holders, kin).flatMap(List::stream);
+    return Stream.concat(Stream.of(first, source), kin.stream());
   }
 
-  boolean livesIn(ClusterState state) {
-    return datasets().anyMatch(one -> state.find(one) != null);
-  }
-
-  /** With its fate as a cluster knows it. One that knows none of its datasets has no say. */
-  Series judgedBy(ClusterState state) {
-    if (datasets().noneMatch(state::knows)) {
-      return this;
-    }
-    boolean hadAll = state.knows(source) || holders.stream().anyMatch(state::knows);
-    Fate ifGone = hadAll || fate == Fate.DELETED ? Fate.DELETED : Fate.SET_ASIDE;
-    Fate now = livesIn(state) ? Fate.LIVING : ifGone;
-    return new Series(id, name, source, holders, kin, now, retentionMillis, tags, objects);
-  }
-
-  /** The source or holder that a cluster still has, if any. */
-  @Nullable Sighting holderIn(ClusterState state) {
-    return Stream.concat(Stream.of(source), holders.reversed().stream())
-        .filter(one -> state.find(one) != null)
-        .findFirst()
-        .orElse(null);
+  /**
+   * With its objects' fates as a cluster knows them. Deleting any of its datasets takes all of it
+   * out of a plain restore, and a later restore brings back just the objects that it chose.
+   */
+  Series judgedBy(ClusterState state, Restores all) {
+    Restores restores = all.of(this);
+    Restores living = restores.living(state);
+    boolean lives = state.find(first) != null || state.find(source) != null;
+    boolean ended = datasets().anyMatch(one -> state.knows(one) && state.find(one) == null);
+    boolean knowsSource = state.knows(source);
+    List<HourObject> judged =
+        objects.stream()
+            .map(object -> {
+              if (lives || living.chose(object)) {
+                return object.with(Fate.LIVING);
+              }
+              if (knowsSource || restores.loaded(object).isPresent()) {
+                return object.with(Fate.DELETED);
+              }
+              return ended && object.isLiving() ? object.with(Fate.SET_ASIDE) : object;
+            })
+            .toList();
+    return with(!lives && living.all().isEmpty() && (ended || deleted), judged);
   }
 
   /** Counts those too that are held twice, or are no longer kept in an hour that still is. */

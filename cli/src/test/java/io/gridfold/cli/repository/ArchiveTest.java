@@ -212,7 +212,9 @@ class ArchiveTest extends BackupRig {
         new FirstFormat(1, cluster.id, at.cut(), at.writer(), "", 0, series).asManifest(1);
     assertEquals(
         List.of(true, true),
-        manifest.series().stream().map(one -> one.judgedBy(state).deleted()).toList());
+        manifest.series().stream()
+            .map(one -> one.judgedBy(state, Restores.NONE).deleted())
+            .toList());
   }
 
   @ParameterizedTest
@@ -238,6 +240,103 @@ class ArchiveTest extends BackupRig {
     cluster = new MadeUpCluster();
     backUp(0);
     assertEquals(Set.of(old, recent), kept());
+  }
+
+  @Test
+  void aMergeIntoANamesakeWithAShorterRetentionDropsNothing() throws IOException {
+    old = cluster.write("speed", 100);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    cluster.retain("speed", 7);
+    backUp(0);
+    restore("speed", true);
+    backUp(0);
+    assertEquals(Set.of(old), restorable().keySet());
+  }
+
+  @Test
+  void deletingAnEarlierBackupsCopySparesTheLaterReadings() throws IOException {
+    cluster.write("speed", 3);
+    backUp(0);
+    Manifest earlier = newest();
+    recent = cluster.write("speed", 1);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    restore(earlier.series(), 0, true, true);
+    cluster.delete("speed");
+    backUp(0);
+    assertEquals(Set.of(recent), kept());
+  }
+
+  @Test
+  void goingBackToAnEarlierBackupRevivesNoLaterReading() throws IOException {
+    old = cluster.write("speed", 3);
+    backUp(400);
+    Manifest earlier = newest();
+    cluster.write("speed", 1);
+    backUp(400);
+    cluster.delete("speed");
+    restore(earlier.series(), 0, true, true);
+    backUp(400);
+    assertEquals(Set.of(old), restorable().keySet());
+  }
+
+  @Test
+  void aRestoredSeriesRevivesNoOther() throws IOException {
+    cluster.write("speed", 100);
+    backUp(400);
+    cluster = new MadeUpCluster();
+    recent = cluster.write("speed", 0);
+    backUp(400);
+    restore("speed", true);
+    cluster.delete("speed");
+    restore(List.of(newest().series().getLast()), 0, true, true);
+    backUp(400);
+    assertEquals(Set.of(recent), restorable().keySet());
+  }
+
+  @Test
+  void deletingACopyOfAClusterThatWentOnDropsNothing() throws IOException {
+    MadeUpCluster live = cluster;
+    old = live.write("speed", 100);
+    backUp(0);
+    var trial = new MadeUpCluster();
+    cluster = trial;
+    restore("speed", true);
+    trial.delete("speed");
+    cluster = live;
+    recent = live.write("speed", 0);
+    backUp(0);
+    cluster = trial;
+    backUp(0);
+    assertEquals(Set.of(old, recent), kept());
+  }
+
+  @Test
+  void aRestoredClusterMendsTheLostOnesObject() throws IOException {
+    old = cluster.write("speed", 100);
+    backUp(0);
+    String key = store.keys(".rows").getFirst();
+    cluster = new MadeUpCluster();
+    restore("speed", true);
+    backUp(0);
+    store.flip(key);
+    backUp(0);
+    assertEquals(Set.of(old), restorable().keySet());
+  }
+
+  @Test
+  void aDeletionReachesALostClustersSeriesAfterManyLeaders() throws IOException {
+    archive();
+    cluster = new MadeUpCluster();
+    restore("speed", true);
+    for (int night = 0; night < 3; night++) {
+      backUp(400);
+      cluster.changeLeaders(200);
+    }
+    cluster.delete("speed");
+    backUp(400);
+    assertEquals(Set.of(), restorable().keySet());
   }
 
   @Test

@@ -173,6 +173,9 @@ class BackupFaultsTest extends BackupRig {
     store.fault =
         (verb, key) -> {
           if (verb.equals("write") && key.startsWith(pausedAt)) {
+            // The first look and the three parts. One that opened after the write would begin
+            // another round.
+            answers.acquireUninterruptibly(4);
             leaveRoomForOneObject();
             cluster.write("speed", 1);
             assertThrows(IOException.class, () -> backUp(0));
@@ -194,9 +197,9 @@ class BackupFaultsTest extends BackupRig {
   void allPiecesOfAnUploadButTheLastAreEqual() throws IOException {
     try (var writer = new ObjectWriter(store, 1, "speed", 0)) {
       for (int mebibytes : new int[] {3, 11, 2}) {
-        writer.add(new byte[mebibytes << 20], 1);
+        writer.add(new byte[mebibytes << 20], 1, 0);
       }
-      assertEquals(16 << 20, store.objects.get(writer.finish(0).key()).length);
+      assertEquals(16 << 20, store.objects.get(writer.finish(0, 0).key()).length);
     }
     assertEquals(List.of(5 << 20, 5 << 20, 5 << 20), store.appendedBytes);
   }

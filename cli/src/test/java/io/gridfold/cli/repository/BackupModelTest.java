@@ -9,6 +9,7 @@ import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,22 +20,48 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Seeded sequences of an operator's steps. The model knows readings and the lives of datasets, and
- * nothing of series or objects.
+ * Seeded sequences of an operator's steps. The model is the operator's: it knows which readings
+ * each dataset has had, and which were given up. It knows nothing of objects or notes.
  */
 class BackupModelTest extends BackupRig {
   private static final List<String> TAGS =
       List.of("heading", "bearing", "class:car", "class:truck", "class");
 
   private final List<String> steps = new ArrayList<>();
-  private final List<MadeUpCluster> folders = new ArrayList<>();
+  private final List<Folders> folders = new ArrayList<>();
+
+  private record Folders(MadeUpCluster cluster, Set<Reading> had, Set<Reading> dropped) {}
+
+  /** What the cluster's datasets have ever stored. */
+  private Set<Reading> had = new HashSet<>();
+
+  /** What a deletion or a retention has taken from a dataset that had it, in this history. */
+  private Set<Reading> dropped = new HashSet<>();
+
+  /**
+   * The same in any history, unless a backup has since found it in a cluster. Only these may go.
+   */
+  private final Set<Reading> givenUp = new HashSet<>();
+
+  /** What a restore was asked for, and did not store because it broke off. */
+  private final Set<Reading> awaited = new HashSet<>();
+
+  /** The buried readings whose deletion a backup has seen. */
+  private Set<Reading> savedAsBuried = Set.of();
 
   /** The lives of the datasets that each reading was written to, or restored with. */
   private final Map<Reading, Set<Long>> lives = new LinkedHashMap<>();
+
+  /** The life of the dataset that each series was saved from. */
+  private final Map<String, Long> savedLives = new HashMap<>();
+
+  /** For each restore, the lives that it was of and the one that it was into. */
+  private final List<Set<Long>> ties = new ArrayList<>();
 
   private final Set<Long> endedLives = new HashSet<>();
 
@@ -46,9 +73,6 @@ class BackupModelTest extends BackupRig {
 
   /** These may also be in a lost cluster's dataset, which nobody has deleted. */
   private final Set<Reading> sentAgain = new HashSet<>();
-
-  /** Each set of tags that a reading has been backed up with. */
-  private final Map<Reading, Set<Set<String>>> savedTags = new LinkedHashMap<>();
 
   private Set<Reading> kept = Set.of();
   private Set<Reading> restorable = Set.of();
@@ -68,14 +92,17 @@ class BackupModelTest extends BackupRig {
     backUp(keepDays);
     while (steps.size() < 60) {
       String name = pick(List.of("speed", "speed", "noise"));
-      switch (random.nextInt(22)) {
+      switch (random.nextInt(27)) {
         case 0, 1, 2, 3, 4 -> write(name);
         case 5 -> sendAgain();
-        case 6, 7 -> cluster.retain(name, step("retain " + name, pick(List.of(0, 5, 30))));
+        case 6, 7 -> retain(name, step("retain " + name, pick(List.of(0, 5, 30))));
         case 8 -> declare(name);
-        case 9 -> delete(name);
-        case 10, 11 -> restoreIfMissing(name);
-        case 12 -> folders.add(step("copy the folders as", folders.size()), cluster.copy());
+        case 9, 18 -> delete(name);
+        case 10, 11, 19, 20 -> restore(name);
+        case 12 ->
+            folders.add(
+                step("copy the folders as", folders.size()),
+                new Folders(cluster.copy(), Set.copyOf(had), Set.copyOf(dropped)));
         case 13 -> changeHistory();
         case 14 -> failBackup();
         case 15 -> changeKeep();
@@ -107,6 +134,21 @@ class BackupModelTest extends BackupRig {
 
   private void live(Reading reading) {
     lives.computeIfAbsent(reading, _ -> new HashSet<>()).add(cluster.lifeOf(reading.dataset()));
+    had.addAll(cluster.readings().keySet());
+  }
+
+  private void retain(String name, int days) {
+    cluster.retain(name, days);
+    giveUp(one -> one.dataset().equals(name) && days > 0 && one.timeMillis() < ago(days));
+  }
+
+  private void giveUp(Predicate<Reading> some) {
+    had.stream().filter(some).forEach(dropped::add);
+    had.stream().filter(some).forEach(givenUp::add);
+  }
+
+  private static long ago(double days) {
+    return MadeUpCluster.NOW - (long) (days * MadeUpCluster.DAY);
   }
 
   private void declare(String name) {
@@ -124,20 +166,49 @@ class BackupModelTest extends BackupRig {
       endedLives.add(cluster.lifeOf(step("delete", name)));
       seen.stream().filter(one -> one.dataset().equals(name)).forEach(buried::add);
       seen.removeAll(buried);
+      giveUp(one -> one.dataset().equals(name));
+      had.removeIf(one -> one.dataset().equals(name));
+      awaited.removeIf(one -> one.dataset().equals(name));
       cluster.delete(name);
     }
   }
 
-  private void restoreIfMissing(String name) throws IOException {
-    if (!cluster.has(name)) {
-      boolean mayWrite = step("restore " + name + ", noted", random.nextInt(4) > 0);
-      restore(name, mayWrite);
-      for (Reading reading :
-          restorable.stream().filter(one -> one.dataset().equals(name)).toList()) {
-        live(reading);
+  /**
+   * Now and then of an earlier backup, one series or some times, into a namesake, or broken off.
+   */
+  private void restore(String name) throws IOException {
+    int back = Math.min(pick(List.of(0, 0, 0, 1, 2)), newest().number() - 1);
+    Manifest backup = new Repository(store).manifest(newest().number() - back);
+    Predicate<Series> isNamed = one -> one.name().equals(name);
+    List<Series> all = backup.series().stream().filter(isNamed).toList();
+    int only = all.isEmpty() || random.nextInt(3) > 0 ? -1 : random.nextInt(all.size());
+    List<Series> chosen =
+        only < 0 ? living(backup).stream().filter(isNamed).toList() : List.of(all.get(only));
+    int days = pick(List.of(999, 999, 999, 2, 30));
+    boolean mayWrite = random.nextInt(4) > 0;
+    boolean ends = random.nextInt(6) > 0;
+    MadeUpCluster copy = copyOf(chosen);
+    try {
+      var _ = cluster.tags(name).joinedWith(copy.tags(name));
+    } catch (IllegalArgumentException _) {
+      // The command refuses it too.
+      return;
+    }
+    steps.add(
+        "restore %s, %d back, series %d, %d days, may write %s, ends %s"
+            .formatted(name, back, only, days, mayWrite, ends));
+    restore(chosen, ago(days), mayWrite, ends);
+    chosen.forEach(
+        one -> ties.add(Set.copyOf(List.of(savedLives.get(one.id()), cluster.lifeOf(name)))));
+    for (Reading reading : copy.readings().keySet()) {
+      live(reading);
+      if (reading.timeMillis() >= ago(days)) {
         buried.remove(reading);
         if (mayWrite) {
           seen.add(reading);
+        }
+        if (!ends) {
+          awaited.add(reading);
         }
       }
     }
@@ -145,10 +216,16 @@ class BackupModelTest extends BackupRig {
 
   private void changeHistory() {
     int older = step("older folders, or a new cluster if -1:", random.nextInt(-1, folders.size()));
-    cluster = older < 0 ? new MadeUpCluster() : folders.get(older).copy();
+    Folders next =
+        older < 0 ? new Folders(new MadeUpCluster(), Set.of(), Set.of()) : folders.get(older);
+    cluster = next.cluster.copy();
+    had = new HashSet<>(next.had);
+    dropped = new HashSet<>(next.dropped);
+    givenUp.addAll(dropped);
     hasOneHistory = false;
     seen.clear();
-    buried.clear();
+    // Older folders may undo a deletion.
+    buried.retainAll(older < 0 ? savedAsBuried : Set.of());
   }
 
   private void failBackup() throws IOException {
@@ -190,12 +267,17 @@ class BackupModelTest extends BackupRig {
     if (!objects.isEmpty()) {
       String key = step("damage", pick(objects).key());
       List<String> before = store.keys("");
+      byte[] sound = store.objects.get(key).clone();
       store.flip(key);
-      if (!backUp(keepDays, false)) {
+      if (backUp(keepDays, false)) {
+        check(_ -> false);
+        // The earlier backups still need it.
+        store.objects.computeIfPresent(key, (_, _) -> sound);
+      } else {
         assertTrue(store.keys("").containsAll(before), because("a failed backup prunes nothing"));
-        store.flip(key);
+        store.objects.put(key, sound);
+        check(_ -> false);
       }
-      check(_ -> false);
     }
   }
 
@@ -207,13 +289,16 @@ class BackupModelTest extends BackupRig {
         purged
             .negate()
             .and(one ->
-                keepDays > 0
-                    && one.timeMillis() >= MadeUpCluster.NOW - keepDays * MadeUpCluster.DAY);
+                !givenUp.contains(one) || (keepDays > 0 && one.timeMillis() >= ago(keepDays)));
+    Map<Reading, Set<String>> due = withRegainedTags(held);
     assertNone(
         held.keySet(),
-        one -> !held.get(one).equals(restored.get(one)) && !regainsTags(one, restored.get(one)),
+        one -> !due.get(one).equals(restored.get(one)),
         "a backup has all that its cluster does, with the tags");
-    assertNone(kept, covered.and(one -> !nowKept.contains(one)), "what the keep covers stays");
+    assertNone(
+        kept,
+        covered.and(one -> !nowKept.contains(one)),
+        "a reading goes only if it was given up, and the keep does not cover it");
     assertNone(
         restorable,
         covered.and(
@@ -224,20 +309,35 @@ class BackupModelTest extends BackupRig {
         one -> restored.containsKey(one) && !sentAgain.contains(one),
         "a plain restore revives no deleted dataset");
     if (hasOneHistory && keepDays == 0) {
-      assertEquals(
-          held.keySet(), nowKept, because("with no keep, a backup has no more than its cluster"));
+      assertNone(
+          nowKept,
+          one -> !held.containsKey(one) && !awaited.contains(one),
+          "with no keep, a backup has no more than its cluster");
     }
-    held.forEach((one, tags) -> savedTags.computeIfAbsent(one, _ -> new HashSet<>()).add(tags));
+    givenUp.removeAll(held.keySet());
+    savedAsBuried = Set.copyOf(buried);
+    newest()
+        .series()
+        .forEach(one -> savedLives.computeIfAbsent(one.id(), _ -> cluster.lifeOf(one.name())));
     kept = nowKept;
     restorable = restored.keySet();
     seen.addAll(held.keySet());
   }
 
-  /** A reading that was sent again to a dataset with no tags keeps those that it was saved with. */
-  private boolean regainsTags(Reading reading, Set<String> tags) {
-    return sentAgain.contains(reading)
-        && cluster.tags(reading.dataset()).list().isEmpty()
-        && savedTags.getOrDefault(reading, new HashSet<>()).contains(tags);
+  /**
+   * A reading of a dataset with no tags gets those of its newest living copy in one with tags, as
+   * far as they fit.
+   */
+  private Map<Reading, Set<String>> withRegainedTags(Map<Reading, Set<String>> held)
+      throws IOException {
+    var due = new HashMap<>(held);
+    MadeUpCluster joined = copyOf(living(newest()));
+    for (Series series : living(newest())) {
+      if (cluster.tags(series.name()).isEmpty() && !series.tags().isEmpty()) {
+        copyOf(List.of(series)).readingsWith(joined.tags(series.name())).forEach(due::replace);
+      }
+    }
+    return due;
   }
 
   /** Datasets that share a reading are copies of one another, so either may stand for both. */
@@ -245,7 +345,9 @@ class BackupModelTest extends BackupRig {
     var kin = new HashSet<>(lives.get(reading));
     for (int before = 0; before < kin.size(); ) {
       before = kin.size();
-      lives.values().stream().filter(some -> !Collections.disjoint(some, kin)).forEach(kin::addAll);
+      Stream.concat(lives.values().stream(), ties.stream())
+          .filter(some -> !Collections.disjoint(some, kin))
+          .forEach(kin::addAll);
     }
     return kin;
   }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -22,6 +23,7 @@ class BackupRig implements BackupRun.Operator {
   final List<String> notes = new CopyOnWriteArrayList<>();
   volatile MadeUpCluster cluster = new MadeUpCluster();
   volatile Consumer<String> beforeStream = _ -> {};
+  final Semaphore answers = new Semaphore(0);
   boolean saysYes;
   int questions;
 
@@ -30,7 +32,11 @@ class BackupRig implements BackupRun.Operator {
     BackupRun.Source source =
         query -> {
           beforeStream.accept(query);
-          return cluster.open(query);
+          try {
+            return cluster.open(query);
+          } finally {
+            answers.release();
+          }
         };
     return new BackupRun(new Repository(store), source, cluster.id, notes::add)
         .run(new BackupRun.Order(3, keepDays * MadeUpCluster.DAY, full, Set.of(purged)), this)
@@ -64,40 +70,66 @@ class BackupRig implements BackupRun.Operator {
 
   /** What a plain restore would load, with the tags. */
   Map<Reading, Set<String>> restorable() throws IOException {
-    var fresh = new MadeUpCluster();
-    load(living(), fresh);
-    return fresh.readings();
+    return copyOf(living(newest())).readings();
   }
 
   /** What any restore of the newest backup could load. */
   Set<Reading> kept() throws IOException {
-    var fresh = new MadeUpCluster();
-    load(newest().series(), fresh);
-    return fresh.readings().keySet();
+    return copyOf(newest().series()).readings().keySet();
   }
 
   /** Restores a dataset that the cluster lacks, with a key that may write or not. */
   void restore(String name, boolean mayWrite) throws IOException {
-    List<Series> chosen = living().stream().filter(one -> one.name().equals(name)).toList();
-    if (!chosen.isEmpty()) {
-      cluster.retain(name, chosen.getLast().retentionMillis() / MadeUpCluster.DAY);
-      if (mayWrite) {
-        new Repository(store).noteRestore(cluster.id, cluster.catalog(), chosen);
-      }
-      load(chosen, cluster);
+    restore(
+        living(newest()).stream().filter(one -> one.name().equals(name)).toList(),
+        0,
+        mayWrite,
+        true);
+  }
+
+  /**
+   * Restores series of one name from a time on. One that breaks off loads only the last two days.
+   */
+  void restore(List<Series> chosen, long fromMillis, boolean mayWrite, boolean ends)
+      throws IOException {
+    if (chosen.isEmpty()) {
+      return;
+    }
+    if (!cluster.has(chosen.getLast().name())) {
+      cluster.retain(
+          chosen.getLast().name(), chosen.getLast().retentionMillis() / MadeUpCluster.DAY);
+    }
+    List<Series> noted =
+        chosen.stream().map(one -> one.within(fromMillis, Long.MAX_VALUE)).toList();
+    if (mayWrite) {
+      new Repository(store).noteRestoreBegun(cluster.id, cluster.catalog(), noted);
+    }
+    load(
+        chosen,
+        ends ? fromMillis : Math.max(fromMillis, MadeUpCluster.NOW - 2 * MadeUpCluster.DAY),
+        cluster);
+    if (mayWrite && ends) {
+      new Repository(store).noteRestore(cluster.id, cluster.catalog(), noted);
     }
   }
 
-  private List<Series> living() throws IOException {
-    return newest().series().stream().filter(one -> !one.deleted()).toList();
+  static List<Series> living(Manifest backup) {
+    return backup.series().stream().flatMap(Series::livingPart).toList();
   }
 
-  private void load(List<Series> chosen, MadeUpCluster into) throws IOException {
+  /** A new cluster with no retentions, into which some series were restored. */
+  MadeUpCluster copyOf(List<Series> chosen) throws IOException {
+    var fresh = new MadeUpCluster();
+    load(chosen, 0, fresh);
+    return fresh;
+  }
+
+  private void load(List<Series> chosen, long fromMillis, MadeUpCluster into) throws IOException {
     for (SavedDataset saved : SavedDataset.allOf(chosen, _ -> true)) {
       Service.DatasetInfo info = saved.info();
-      into.declare(info.name(), info.tags().text());
+      into.declare(info.name(), into.tags(info.name()).joinedWith(info.tags()).text());
       for (SavedDataset.Item item : saved.items().stream().sorted(SavedDataset.ORDER).toList()) {
-        load(info.name(), item.object(), item.tags(), into);
+        load(info.name(), item.object().keptFrom(fromMillis), item.tags(), into);
       }
     }
   }

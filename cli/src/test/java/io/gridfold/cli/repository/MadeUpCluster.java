@@ -14,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -76,6 +77,16 @@ final class MadeUpCluster {
 
   private void start() {
     writers.put(++cut, UNIQUE.incrementAndGet());
+  }
+
+  /** A ledger remembers its last 500 leaders. */
+  void changeLeaders(int times) {
+    IntStream.range(0, times).forEach(_ -> start());
+    writers
+        .keySet()
+        .retainAll(
+            Set.copyOf(
+                writers.keySet().stream().sorted(Comparator.reverseOrder()).limit(500).toList()));
   }
 
   /** The cluster as it starts on a copy of today's folders. */
@@ -153,6 +164,19 @@ final class MadeUpCluster {
     var all = new HashMap<Reading, Set<String>>();
     for (Data data : datasets.values()) {
       data.readings.forEach((reading, stored) -> all.put(reading, spell(data.tags, stored.code)));
+    }
+    return all;
+  }
+
+  /** The same, with only the tags that another declaration has. */
+  Map<Reading, Set<String>> readingsWith(Tags others) {
+    var all = new HashMap<Reading, Set<String>>();
+    for (Data data : datasets.values()) {
+      data.readings.forEach((reading, stored) -> {
+        var row = new RowsBuilder(1);
+        row.add("car", 0, 0, 0, 0).tagLast(stored.code);
+        all.put(reading, spell(others, others.recoded(row.build(), data.tags).tag(0)));
+      });
     }
     return all;
   }
