@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,8 +51,8 @@ final class RepositoryReadings implements SavedReadings {
   private final List<Item> items = new ArrayList<>();
   private final AtomicLong rowsRead = new AtomicLong();
   private volatile long rowsToRead;
-  private final Set<HourObject> damaged = new HashSet<>();
-  private final Set<HourObject> loaded = new HashSet<>();
+  private int damaged;
+
   private boolean isNoted;
 
   /** With no {@code ids}, a deleted dataset's series are loaded only into a copy for study. */
@@ -159,9 +158,7 @@ final class RepositoryReadings implements SavedReadings {
     try (var progress = new Progress(rowsRead::get, this::shareRead)) {
       for (Item item : items) {
         readNext(
-            reader,
-            item,
-            rows -> plan.count(item.dataset, choice.of(rows, item.object().fromMillis())));
+            reader, rows -> plan.count(item.dataset, choice.of(rows, item.object().fromMillis())));
       }
       Progress.say("Checked " + progress.summary() + ".");
     }
@@ -181,11 +178,12 @@ final class RepositoryReadings implements SavedReadings {
 
   @Override
   public void onLoaded(Gridfold cluster, Map<String, String> ids) {
-    if (!isNoted) {
+    if (!isNoted || damaged > 0) {
       return;
     }
     try {
-      note(cluster, ids, chosen.stream().map(one -> one.only(loaded::contains)).toList(), true);
+      note(
+          cluster, ids, chosen.stream().filter(one -> withinTimes(one).equals(one)).toList(), true);
     } catch (IOException | GridfoldException e) {
       Progress.say(
           "The end of the restore is unrecorded, so the repository may keep its readings for longer: "
@@ -193,12 +191,16 @@ final class RepositoryReadings implements SavedReadings {
     }
   }
 
+  private Series withinTimes(Series series) {
+    return series.within(choice.times().fromMillis(), choice.times().toMillis());
+  }
+
   private void note(Gridfold cluster, Map<String, String> ids, List<Series> some, boolean whole)
       throws IOException {
     List<Series> restored =
         some.stream()
             .filter(one -> choice.takes(one.name()) && ids.containsKey(one.name()))
-            .map(one -> one.within(choice.times().fromMillis(), choice.times().toMillis()))
+            .map(this::withinTimes)
             .toList();
     if (restored.isEmpty()) {
       return;
@@ -235,7 +237,6 @@ final class RepositoryReadings implements SavedReadings {
       Item item = items.get(i);
       readNext(
           reader,
-          item,
           rows ->
               packer.add(
                   item.dataset,
@@ -247,7 +248,7 @@ final class RepositoryReadings implements SavedReadings {
       if (!endsHour && items.get(i + 1).saved.layer() != item.saved.layer()) {
         packer.flush();
       }
-      if (damaged.isEmpty()
+      if (damaged == 0
           && endsHour
           && (last || System.nanoTime() - reportedAtNanos >= REPORT_NANOS)) {
         packer.flush();
@@ -266,12 +267,12 @@ final class RepositoryReadings implements SavedReadings {
     return new ObjectReader(repository, items.stream().map(Item::object).toList());
   }
 
-  private void readNext(ObjectReader reader, Item item, Consumer<Rows> sink) throws IOException {
+  private void readNext(ObjectReader reader, Consumer<Rows> sink) throws IOException {
     try {
       reader.next(sink.andThen(rows -> rowsRead.addAndGet(rows.size())));
-      loaded.add(item.object());
+
     } catch (DamagedObjectException e) {
-      damaged.add(item.object());
+      damaged++;
       Progress.say(String.valueOf(e.getMessage()));
     }
   }
@@ -283,10 +284,10 @@ final class RepositoryReadings implements SavedReadings {
 
   @Override
   public void requireWhole() throws IOException {
-    if (!damaged.isEmpty()) {
+    if (damaged > 0) {
       throw new IOException(
           "the backup is not whole: %s could not be read, of the hours named above. All others could"
-              .formatted(Progress.count(damaged.size(), "object")));
+              .formatted(Progress.count(damaged, "object")));
     }
   }
 }

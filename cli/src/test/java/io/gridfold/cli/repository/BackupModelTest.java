@@ -147,8 +147,8 @@ class BackupModelTest extends BackupRig {
     had.stream().filter(some).forEach(givenUp::add);
   }
 
-  private static long ago(double days) {
-    return MadeUpCluster.NOW - (long) (days * MadeUpCluster.DAY);
+  private static long ago(long days) {
+    return MadeUpCluster.NOW - days * MadeUpCluster.DAY;
   }
 
   private void declare(String name) {

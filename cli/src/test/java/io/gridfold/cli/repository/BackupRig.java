@@ -109,7 +109,9 @@ class BackupRig implements BackupRun.Operator {
         ends ? fromMillis : Math.max(fromMillis, MadeUpCluster.NOW - 2 * MadeUpCluster.DAY),
         cluster);
     if (mayWrite && ends) {
-      new Repository(store).noteRestore(cluster.id, cluster.catalog(), noted);
+      new Repository(store)
+          .noteRestore(
+              cluster.id, cluster.catalog(), noted.stream().filter(chosen::contains).toList());
     }
   }
 
