@@ -31,8 +31,6 @@ These leads come from reading, unless they say otherwise. None has a test.
 
 ## Backups
 
-- A damaged object of an older cluster's series is never mended, so each backup exits with 1 until `--full`.
-- Two clusters that share a repository become holders of each other's series.
 - `FolderStore` syncs only the root's parent, and `SecretsFolder` none of the folders that it makes.
 - `FileReadings` opens its file again after the check. Of two runs of `backup FILE`, the older may replace the newer.
 

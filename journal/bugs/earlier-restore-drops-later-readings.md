@@ -6,6 +6,8 @@
 
 **Cause,** by reading. A restore's note names a series by its id alone, and not by the cut that it had reached.
 
-**Open.** No fix has been tried. Note that cut, and treat the restore as partial if the series has gone on since.
+**Fix.** A backup needs [proof for each object](../proof-before-a-drop.md). A note names the objects that were loaded, so later ones are only set aside.
 
-**Test.** `known-issues/earlier-restore-drops-later-readings.py`.
+**Cost.** A restore's notes list its objects' keys.
+
+**Tests.** `ArchiveTest.deletingAnEarlierBackupsCopySparesTheLaterReadings` and `BackupModelTest` fail without the fix. `known-issues/earlier-restore-drops-later-readings.py` holds.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `RepositoryReadings.keepsLess` compares the target's retention with the newest series', which is the target's own.
 
-**Open.** No fix has been tried. Compare it with each series' retention.
+**Fix.** A backup needs [proof for each object](../proof-before-a-drop.md). An object that the target's horizon has ever reached is not noted as loaded.
 
-**Test.** `known-issues/namesakes-retention-passes-for-saved.py`.
+**Cost.** A restore's notes list its objects' keys.
+
+**Tests.** `ArchiveTest.aMergeIntoANamesakeWithAShorterRetentionDropsNothing` and `BackupModelTest` fail without the fix. `known-issues/namesakes-retention-passes-for-saved.py` holds.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `Lineage.withHeirs` ties every dataset of the one series to the other, though the restore's note left that out.
 
-**Open.** No fix has been tried. Let a dataset that has a note inherit only what the note names.
+**Fix.** A backup needs [proof for each object](../proof-before-a-drop.md). A restore brings back only the objects that it chose. Deleting a dataset and restoring an earlier backup had revived the later readings too (`goingBackToAnEarlierBackupRevivesNoLaterReading`).
 
-**Test.** `known-issues/restored-series-revives-deleted-one.py`.
+**Cost.** A restore's notes list its objects' keys.
+
+**Tests.** `ArchiveTest.aRestoredSeriesRevivesNoOther` and `BackupModelTest` fail without the fix. `known-issues/restored-series-revives-deleted-one.py` holds.
