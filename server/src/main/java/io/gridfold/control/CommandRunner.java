@@ -11,6 +11,7 @@ import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.ledger.Losses;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.NodeInfo.Drain;
+import io.gridfold.ledger.Quantities;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Tags;
 import java.util.HashSet;
@@ -167,9 +168,20 @@ final class CommandRunner implements Policy {
     }
   }
 
-  private static void claimQuantity(Draft draft, AdminCommand command, LayerPlacer placer) {
+  private void claimQuantity(Draft draft, AdminCommand command, LayerPlacer placer) {
     if (draft.map.dataset(command.name()) instanceof Dataset dataset) {
-      draft.datasets.add(dataset.claimedFor(command.tags()));
+      boolean hasReadings =
+          draft
+              .map
+              .tiling(dataset.id())
+              .shapes()
+              .anyMatch(shape ->
+                  context.view().cuts().lastTouch(shape.tile()) > 0
+                      || (draft.map.tile(shape.tile()) instanceof Tile tile
+                          && tile.stage() != Tile.Stage.FIRST));
+      draft.datasets.add(
+          dataset.measuring(
+              Quantities.of(dataset).after(command.tags(), dataset.name(), hasReadings)));
     } else if (hasRoomForDataset(draft)) {
       create(draft, command, null, placer);
       draft.datasets.add(draft.datasets.removeLast().measuring(command.tags()));

@@ -70,6 +70,7 @@ public final class AdminCommands {
   private final Context context;
   private final List<Pending> pending = new ArrayList<>();
   private final Pacer sender;
+  private final QuantityTrials trials;
   private final Stalls stalls;
   private final Reopenings reopenings = new Reopenings();
   private volatile long lastCut;
@@ -84,6 +85,7 @@ public final class AdminCommands {
     lastCut = context.map().header().commandCut();
     noteTags();
     reopenings.onSnapshot(context.map());
+    trials = new QuantityTrials(context);
     sender = new Pacer(context.loop(), () -> REPEAT_NANOS, this::repeat);
     stalls = new Stalls(context, this::lastCut);
     context.view().onAdvance(this::onAdvance);
@@ -122,8 +124,12 @@ public final class AdminCommands {
 
   private static @Nullable Refusal quantityObstacle(AdminCommand command, ClusterMap map) {
     return map.dataset(command.name()) instanceof Dataset dataset
-            && !dataset.mayMeasure(command.tags())
-        ? new Refusal(Reason.INVALID, MixedQuantities.fault(dataset.measured(), command.tags()))
+            && !Quantities.of(dataset).allow(command.tags(), dataset.name())
+        ? new Refusal(
+            Reason.INVALID,
+            MixedQuantities.fault(
+                String.join(", ", Quantities.of(dataset).names()),
+                Quantities.nameIn(command.tags())))
         : creationObstacle(command, map);
   }
 
@@ -337,7 +343,8 @@ public final class AdminCommands {
 
   /** See {@link Changes#claimQuantity}. Nothing is kept or refused until every node is upgraded. */
   public void claimQuantity(
-      String name, String quantity, Sending sending, CompletableFuture<Long> done) {
+      String name, String measured, Sending sending, CompletableFuture<Long> done) {
+    String quantity = trials.claimOf(name, measured);
     // A deletion outdates the write. A guess that has just yielded holds until this node hears so.
     if (hasQuantity(name, quantity)) {
       done.complete(context.view().cut());
@@ -360,7 +367,7 @@ public final class AdminCommands {
 
   private boolean hasQuantity(String name, String quantity) {
     return context.map().dataset(name) instanceof Dataset dataset
-        && dataset.measured().equals(quantity);
+        && Quantities.of(dataset).show(quantity);
   }
 
   /** Such a command undoes no other, so it may be sent until it shows. */

@@ -19,8 +19,7 @@ import java.util.stream.Stream;
  * @param horizonMillis earlier readings do not count
  * @param drops what stays dropped although the horizon has since fallen below it
  * @param tags as {@link Tags#text} gives them
- * @param quantity what its first line of line protocol measured, or empty. It starts with {@link
- *     #GUESS} if the dataset may have had readings by then
+ * @param quantity its {@link Quantities} as text, which is empty before its first line
  */
 public record Dataset(
     @JsonProperty("id") int id,
@@ -41,9 +40,6 @@ public record Dataset(
         String quantity) {
   public static final int MAX_COUNT = 1_000;
 
-  /** No quantity has this character. */
-  private static final String GUESS = "?";
-
   /**
    * A horizon that has since fallen. In the tiles and streams with ids below these, which are those
    * that existed then, earlier readings never count again.
@@ -59,23 +55,6 @@ public record Dataset(
 
   public Dataset with(Tags newTags) {
     return new Dataset(id, name, retentionMillis, horizonMillis, drops, newTags.text(), quantity);
-  }
-
-  /** The quantity that it takes, or empty. */
-  public String measured() {
-    return quantity.replace(GUESS, "");
-  }
-
-  /** A guess yields to the quantity that the dataset is named for. */
-  public boolean mayMeasure(String claimed) {
-    return quantity.isEmpty()
-        || measured().equals(claimed)
-        || (quantity.startsWith(GUESS) && claimed.equals(name));
-  }
-
-  /** After a claim that did not make the dataset, and so may not suit its earlier readings. */
-  public Dataset claimedFor(String claimed) {
-    return measured().equals(claimed) ? this : measuring(GUESS + claimed);
   }
 
   public Dataset measuring(String newQuantity) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
+import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Settings;
@@ -67,6 +68,35 @@ class QuantityClaimsTest {
 
     await(one.claimQuantity("ozone", "coolant")).join();
     assertRefused(other.claimQuantity("ozone", "ozone"));
+  }
+
+  @Test
+  void noFirstLineLocksTheFeedOutOfADatasetThatHasReadings() {
+    fill("fleet");
+    await(one.claimQuantity("fleet", "coolant")).join();
+    await(one.claimQuantity("fleet", "cars")).join();
+    await(other.claimQuantity("fleet", "trucks")).join();
+    for (int minute = 0; minute < 10; minute++) {
+      world.runFor(60 * SECONDS);
+      await(one.claimQuantity("fleet", "cars")).join();
+    }
+    assertRefused(other.claimQuantity("fleet", "ozone"));
+    await(other.claimQuantity("fleet", "trucks")).join();
+  }
+
+  @Test
+  void aLineThatIsNamedLikeSuchADatasetEndsItsTrialAtOnce() {
+    fill("speed");
+    await(one.claimQuantity("speed", "cars")).join();
+    await(one.claimQuantity("speed", "speed")).join();
+    assertRefused(other.claimQuantity("speed", "coolant"));
+    await(other.claimQuantity("speed", "cars")).join();
+  }
+
+  private void fill(String dataset) {
+    var rows = new RowsBuilder(1);
+    rows.add("a", World.EPOCH_MILLIS, 1, 2, 3);
+    await(one.write(dataset, Tags.NONE, rows.build())).join();
   }
 
   private void assertRefused(CompletableFuture<Long> claim) {

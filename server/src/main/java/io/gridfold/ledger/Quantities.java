@@ -1,0 +1,78 @@
+package io.gridfold.ledger;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The names under which a dataset takes line protocol. It has one, unless it had readings before
+ * its first line. Nothing says what those measured, so then it keeps all that come in its trial.
+ */
+public record Quantities(Stage stage, List<String> names) {
+  private static final int MOST_NAMES = 8;
+
+  /** Comes before the name in a claim that ends a trial. No quantity has any of these marks. */
+  private static final String LASTING = "!";
+
+  /** How sure the names are. */
+  public enum Stage {
+    SETTLED(""),
+    /** The dataset existed and was empty. Its one name yields to the dataset's own. */
+    GUESSED("?"),
+    /** It takes further names, until a feed has lasted or a line is named like the dataset. */
+    ON_TRIAL("*");
+
+    private final String mark;
+
+    Stage(String mark) {
+      this.mark = mark;
+    }
+  }
+
+  public static Quantities of(Dataset dataset) {
+    String text = dataset.quantity();
+    Stage stage =
+        Stream.of(Stage.GUESSED, Stage.ON_TRIAL)
+            .filter(one -> text.startsWith(one.mark))
+            .findFirst()
+            .orElse(Stage.SETTLED);
+    return new Quantities(
+        stage,
+        text.isEmpty() ? List.of() : List.of(text.substring(stage.mark.length()).split(",", -1)));
+  }
+
+  /** The claim of a feed that has lasted. */
+  static String lasting(String name) {
+    return LASTING + name;
+  }
+
+  public static String nameIn(String claim) {
+    return claim.replace(LASTING, "");
+  }
+
+  /** Whether the claim would change nothing. */
+  boolean show(String claim) {
+    return names.contains(stage == Stage.ON_TRIAL ? claim : nameIn(claim));
+  }
+
+  boolean allow(String claim, String dataset) {
+    String name = nameIn(claim);
+    return names.isEmpty()
+        || names.contains(name)
+        || (stage != Stage.SETTLED && name.equals(dataset))
+        || (stage == Stage.ON_TRIAL && names.size() < MOST_NAMES);
+  }
+
+  /** The ledger's text after a claim that is allowed, and did not make the dataset. */
+  public String after(String claim, String dataset, boolean hasReadings) {
+    String name = nameIn(claim);
+    if (show(claim)) {
+      return stage.mark + String.join(",", names);
+    }
+    if (stage != Stage.ON_TRIAL && !(names.isEmpty() && hasReadings)) {
+      return Stage.GUESSED.mark + name;
+    }
+    Stage next = claim.startsWith(LASTING) || name.equals(dataset) ? Stage.SETTLED : Stage.ON_TRIAL;
+    return next.mark
+        + String.join(",", Stream.concat(names.stream(), Stream.of(name)).distinct().toList());
+  }
+}
