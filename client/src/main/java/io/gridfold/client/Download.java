@@ -38,14 +38,16 @@ public final class Download extends InputStream {
   private record Part(List<ByteBuffer> buffers, boolean last, @Nullable Throwable cause) {}
 
   private final HttpHeaders headers;
+  private final @Nullable ExportEnd exportEnd;
   private final BlockingQueue<Part> parts = new ArrayBlockingQueue<>(READ_AHEAD + 1);
   private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
   private Part part = new Part(List.of(), false, null);
   private Iterator<ByteBuffer> buffers = Collections.emptyIterator();
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
-  Download(HttpHeaders headers) {
+  Download(HttpHeaders headers, boolean isExport) {
     this.headers = headers;
+    exportEnd = isExport ? new ExportEnd() : null;
   }
 
   /** The cut of an export's readings. */
@@ -79,9 +81,15 @@ public final class Download extends InputStream {
     while (!buffer.hasRemaining()) {
       if (buffers.hasNext()) {
         buffer = buffers.next();
+        if (exportEnd != null) {
+          exportEnd.add(buffer);
+        }
       } else if (part.cause() != null) {
         throw new BrokenException(part.cause());
       } else if (part.last()) {
+        if (exportEnd != null && !exportEnd.isReached()) {
+          throw new BrokenException(new IOException("a proxy has passed a part on as whole"));
+        }
         return false;
       } else {
         part = nextPart();

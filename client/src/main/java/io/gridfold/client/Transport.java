@@ -48,6 +48,10 @@ record Transport(
       return new Request(method, path, contentType, body, streamed, newPlace, asks);
     }
 
+    boolean isExport() {
+      return path.matches("/v1/datasets/[^/?]+/readings(\\?.*)?");
+    }
+
     static Request get(String path, boolean streamed) {
       return new Request("GET", path, "", new byte[0], streamed);
     }
@@ -128,7 +132,7 @@ record Transport(
   private static BodySubscriber<Body> subscriber(Request request, HttpResponse.ResponseInfo head) {
     return request.streamed() && head.statusCode() == 200
         ? BodySubscribers.mapping(
-            new Download(head.headers()).new Feeder(),
+            new Download(head.headers(), request.isExport()).new Feeder(),
             rest -> new Body(new byte[0], rest, head.headers()))
         : BodySubscribers.mapping(
             BodySubscribers.ofByteArray(), bytes -> new Body(bytes, null, head.headers()));

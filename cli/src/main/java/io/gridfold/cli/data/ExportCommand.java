@@ -129,7 +129,7 @@ public final class ExportCommand implements Callable<Integer> {
   private void copy(Gridfold client, ExportFormat format, Download in, OutputStream out)
       throws IOException {
     cut = in.cut();
-    var csv = new BufferedInputStream(new WholeDownload(in));
+    var csv = new BufferedInputStream(in);
     Tags exported = format == ExportFormat.CSV ? Tags.NONE : tagsOf(csv, client);
     if (format == ExportFormat.PARQUET) {
       ExportText.writeParquet(exported, csv, cut, out);
