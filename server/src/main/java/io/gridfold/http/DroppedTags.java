@@ -2,6 +2,8 @@ package io.gridfold.http;
 
 import io.gridfold.input.ExportSeal;
 import io.gridfold.input.ExportStart;
+import io.gridfold.input.MisspeltTags;
+import io.gridfold.input.NamedTags;
 import io.gridfold.input.Parsed;
 import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Tag;
@@ -21,7 +23,12 @@ final class DroppedTags {
     if (!write.options().tags().isEmpty() && mayBeOfOlderCommand(headers)) {
       requireEveryTag(write, head(headers, body, length));
     }
-    if (isWholeExport(batches)) {
+    var named = new NamedTags(write.options());
+    batches.forEach(named::see);
+    if (!named.areFound()) {
+      MisspeltTags.refuseKeys(write.format(), write.options(), named, head(headers, body, length));
+    }
+    if (ExportSeal.isSurelyExport(batches.stream().map(Parsed::rows).toList())) {
       List<String> unread = write.options().unread(ExportStart.tags(head(headers, body, length)));
       if (!unread.isEmpty()) {
         throw HttpError.badRequest(
@@ -51,21 +58,12 @@ final class DroppedTags {
     }
   }
 
-  /**
-   * Among a feed's many requests some open as an export does, so only the named last row counts.
-   */
-  private static boolean isWholeExport(List<Parsed> batches) {
-    var seal = new ExportSeal.Reader();
-    batches.forEach(batch -> seal.add(batch.rows()));
-    return seal.endsByName();
-  }
-
   private static byte[] head(HttpHeaders headers, byte[] body, int length) {
     try (InputStream in =
         GzipBody.isAnnounced(headers)
             ? new GzipBody(body, length)
             : new ByteArrayInputStream(body, 0, length)) {
-      return in.readNBytes(ExportStart.BYTES);
+      return in.readNBytes(MisspeltTags.HEAD_BYTES);
     } catch (IOException e) {
       throw GzipBody.refusal(e);
     }

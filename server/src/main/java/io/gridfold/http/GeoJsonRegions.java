@@ -254,6 +254,13 @@ final class GeoJsonRegions {
     }
     var strokes = new ArrayList<Stroke>();
     geometry.forEachStroke(feature.radius, stroke -> strokes.add(leased(stroke)));
+    // A name such as "Mitte" is the file's own property, unless there are tags that it may
+    // misspell.
+    if (feature.where != null
+        && feature.where.chars().noneMatch(c -> ":=<>".indexOf(c) >= 0)
+        && tags.use().isEmpty()) {
+      feature.where = null;
+    }
     if (feature.where != null) {
       wheres.computeIfAbsent(feature.where, this::where);
     }

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ final class InfluxWrites {
 
   static final List<String> V1_PARAMETERS = parameters("db");
   static final List<String> V2_PARAMETERS = parameters("bucket");
+
+  /** Any other name after a slash may be that of another quantity. */
+  private static final Pattern DEFAULT_POLICY = Pattern.compile("/(autogen)?$");
 
   private static final String TOKEN = "Token ";
   private static final String BASIC = "Basic ";
@@ -84,7 +88,10 @@ final class InfluxWrites {
   /** The token in either version's Authorization header. Version 1 has it as the password. */
   static @Nullable String token(String authorization) {
     if (authorization.regionMatches(true, 0, TOKEN, 0, TOKEN.length())) {
-      return authorization.substring(TOKEN.length()).strip();
+      // Version 2's clients put a user before it when they are set up for version 1.
+      return authorization
+          .substring(Math.max(TOKEN.length(), authorization.lastIndexOf(':') + 1))
+          .strip();
     }
     if (!authorization.regionMatches(true, 0, BASIC, 0, BASIC.length())) {
       return null;
@@ -98,11 +105,17 @@ final class InfluxWrites {
     }
   }
 
+  /** A bucket may be a database and its retention policy, as in {@code speed/autogen}. */
+  static String dataset(Parameters parameters, String datasetParameter) {
+    String name = parameters.require(datasetParameter);
+    return DEFAULT_POLICY.matcher(name).replaceFirst("");
+  }
+
   /** The Content-Type is not looked at, since the clients send several. */
   static WriteRequest request(
       Exchange exchange, Service service, Parameters parameters, String datasetParameter) {
     String dataset =
-        new Parameters(parameters.require(datasetParameter), parameters.values()).dataset();
+        new Parameters(dataset(parameters, datasetParameter), parameters.values()).dataset();
     var options = new HashMap<>(parameters.values());
     options.keySet().removeIf(name -> !READ.contains(InputOptions.listedAs(name)));
     options.remove("precision", "");

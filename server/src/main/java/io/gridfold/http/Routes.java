@@ -119,7 +119,7 @@ final class Routes {
             WRITE,
             parameters,
             (e, p) -> writes.serve(e, InfluxWrites.request(e, writes.service(), p, dataset)))
-        .about(p -> p.require(dataset))
+        .about(p -> InfluxWrites.dataset(p, dataset))
         .readingBody();
   }
 }

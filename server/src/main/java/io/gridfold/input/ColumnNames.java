@@ -132,6 +132,11 @@ final class ColumnNames {
     return fields;
   }
 
+  /** The name that is looked for, if the field is given or no tag. */
+  String wanted(Field field) {
+    return given.getOrDefault(field, field.key);
+  }
+
   /** What a message calls a field. */
   String title(Field field) {
     return field.tag() < 0 ? field.key : tags.list().get(field.tag()).key();
@@ -181,7 +186,7 @@ final class ColumnNames {
     return "no "
         + noun
         + " is named "
-        + BadInputException.quote(given.getOrDefault(field, field.key))
+        + BadInputException.quote(wanted(field))
         + (field == Field.TIME && isGiven(Field.DATE) ? ", nor does each part name one" : "")
         + "; name the one that holds it with "
         + parameter(field)

@@ -117,6 +117,18 @@ final class LaterHeader {
           line,
           "this is a header that orders the columns otherwise than columns=; leave one of them out");
     }
+    for (Field field : Field.ALL) {
+      if (field.tag() >= 0
+          && later.column(field) >= layout.fields().length
+          && layout.column(field) < 0) {
+        throw new BadInputException(
+            InputFormat.CSV,
+            line,
+            "this header names the tag "
+                + options.names.title(field)
+                + ", which columns= lacks; add it there, or leave columns= out");
+      }
+    }
     return false;
   }
 

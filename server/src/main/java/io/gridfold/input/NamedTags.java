@@ -22,6 +22,11 @@ public final class NamedTags {
     }
   }
 
+  /** The mask of the tags whose keys no row has had. */
+  int unfound() {
+    return unfound.get();
+  }
+
   public boolean areFound() {
     return unfound.get() == 0;
   }

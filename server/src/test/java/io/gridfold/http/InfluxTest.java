@@ -196,7 +196,7 @@ class InfluxTest {
     post("/write?db=speed", other, "Basic %%%").refusedAsInflux1(401, "Authorization");
     post(SPEED + "/readings", other, token).refused(401, "Bearer");
     post("/api/v2/write?org=speed", other, token).refused(400, "bucket is missing");
-    post("/api/v2/write?bucket=speed/autogen", other, token).refused(400, "name must match");
+    post("/api/v2/write?bucket=speed/weekly", other, token).refused(400, "name must match");
     post("/write?db=speed&on_error=skip", other, token).refusedAsInflux1(400, "unknown parameter");
     post("/write?db=speed", other + "\nm,id=w lat=91,lon=2,value=3 " + MILLIS + "000000", token)
         .refusedAsInflux1(400, "line 2: lat");
@@ -232,5 +232,17 @@ class InfluxTest {
       assertEquals(1, reply.ok().get("accepted").asInt());
     }
     assertEquals(2, stored().size());
+  }
+
+  @Test
+  void theClientOfVersion2AddsARetentionPolicyToADatabase() {
+    for (String policy : new String[] {null, "autogen"}) {
+      try (var client =
+          InfluxDBClientFactory.createV1(
+              node.url(), "anybody", WRITER.toCharArray(), "speed", policy)) {
+        client.getWriteApiBlocking().writeRecord(WritePrecision.NS, LINE);
+      }
+    }
+    assertEquals(1, stored().size());
   }
 }

@@ -220,4 +220,20 @@ class TagInputTest {
       assertThrows(BadInputException.class, () -> WhereText.read(bad, TAGS), bad);
     }
   }
+
+  @Test
+  void aHeaderWithTagsThatTheListOfColumnsLacksIsNotCalledATitle() {
+    var refusal =
+        assertThrows(
+            BadInputException.class,
+            () ->
+                read(
+                    InputFormat.CSV,
+                    HEAD + ROW + "7,car\n",
+                    "columns",
+                    "sensor,time,lat,lon,value,...",
+                    "on_error",
+                    "skip"));
+    assertTrue(refusal.reason().contains("names the tag heading"), refusal.reason());
+  }
 }

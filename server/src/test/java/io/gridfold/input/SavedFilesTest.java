@@ -1,0 +1,45 @@
+package io.gridfold.input;
+
+import static io.gridfold.input.InputFormat.CSV;
+import static io.gridfold.input.Inputs.read;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What programs add to a table as they save it. */
+class SavedFilesTest {
+  private static final String START = "sensor,time,lat,lon,value\na,2024-03-05T08:00:00Z,";
+
+  @Test
+  void aRowWithADecimalPointMayHaveWholeDegreesAndEndInAComma() {
+    for (String numbers : List.of("52,13,47.5", "52.5,13,47")) {
+      assertEquals(read(CSV, START + numbers), read(CSV, START + numbers + ",\n"));
+    }
+    for (String split : List.of("52,5,13,\n", "52.5,13.4,47,5,\n")) {
+      assertThrows(BadInputException.class, () -> read(CSV, START + split));
+    }
+  }
+
+  @Test
+  void aDateThatIsKeptAsItsMidnightJoinsAClock() {
+    for (String day : List.of("2024-03-05T00:00:00.000", "2024-03-05 00:00:00")) {
+      assertEquals(read(CSV, START + "1,2,3"), withClock(day));
+    }
+    assertThrows(BadInputException.class, () -> withClock("2024-03-05 00:00:01"));
+  }
+
+  @Test
+  void aTimestampOfTheWrongUnitIsNotCalledAnotherSpelling() {
+    String row = START.replace("2024", "+56134") + "1,2,3";
+    assertTrue(
+        assertThrows(BadInputException.class, () -> read(CSV, row)).reason().contains("unit"));
+  }
+
+  private static List<String> withClock(String day) {
+    String text = "sensor,day,clock,lat,lon,value\na," + day + ",09:00:00,1,2,3";
+    return read(CSV, text, "time=day,clock", "tz=Europe/Berlin");
+  }
+}
