@@ -30,18 +30,27 @@ final class BadRecordRatio {
   private long othersInStretch;
   private String causeOfStretch = "";
 
+  /** Since the last good record. */
+  private long liveExpired;
+
   BadRecordRatio(boolean keepsGoing) {
     this.keepsGoing = keepsGoing;
   }
 
   void good() {
     good++;
+    liveExpired = 0;
     thinOutStretch();
   }
 
-  /** Counts a record that would be good, were its readings not past the retention. */
-  void expired() {
+  /**
+   * Counts a record that would be good, were its readings not past the retention.
+   *
+   * @param isLive whether it was sent during this run, and so is no part of a backlog
+   */
+  void expired(boolean isLive) {
     expired++;
+    liveExpired += isLive ? 1 : 0;
     thinOutStretch();
   }
 
@@ -60,7 +69,9 @@ final class BadRecordRatio {
   boolean isNearlyAll(boolean groupHasRead) {
     int least = groupHasRead ? FEW : 1;
     return !keepsGoing
-        && (hasTurnedBad() || (isMostlyBad() ? bad >= least : good == 0 && expired >= least));
+        && (hasTurnedBad()
+            || hasTurnedExpired()
+            || (isMostlyBad() ? bad >= least : good == 0 && expired >= least));
   }
 
   /** Whether more records are unlikely to change the picture. */
@@ -68,6 +79,9 @@ final class BadRecordRatio {
     if (hasTurnedBad()) {
       // A burst of junk must not end a run that has worked.
       return badInStretch >= ENOUGH;
+    }
+    if (hasTurnedExpired()) {
+      return liveExpired >= ENOUGH;
     }
     // A backlog may start with any number of expired readings.
     return isMostlyBad()
@@ -84,7 +98,7 @@ final class BadRecordRatio {
           ("stopped without committing, since the readings of %s are all past the dataset's retention."
                   + " Correct --time-unit or the retention and run it again, or give --keep-going if"
                   + " they are that old")
-              .formatted(Progress.count(expired, "record")));
+              .formatted(Progress.count(hasTurnedExpired() ? liveExpired : expired, "record")));
     }
     return failure(bad, good, firstCause);
   }
@@ -95,6 +109,15 @@ final class BadRecordRatio {
                 + " run it again, or give --keep-going if the records are at fault")
             .formatted(
                 Progress.count(bad, "bad record"), Progress.count(good, "good one"), firstCause));
+  }
+
+  /** Whether enough records were read to show that the options are right. */
+  boolean hasWorked() {
+    return !isMostlyBad();
+  }
+
+  private boolean hasTurnedExpired() {
+    return good > 0 && liveExpired >= ENOUGH_WHEN_IDLE && !isMostlyBad();
   }
 
   private boolean hasTurnedBad() {

@@ -23,13 +23,27 @@ record BatchStore(
   /** Each record as it was read, and what became of all their rows. */
   record Stored(List<Parsed> records, RecordWriter.Outcome outcome) {}
 
-  Stored store(List<byte[]> values, boolean groupHasRead) throws IOException {
+  /** See {@link NamedKeys#admit}. */
+  boolean admits(List<byte[]> values, boolean groupHasRead, boolean mayWait) throws IOException {
+    if (!keys.areInDoubt()) {
+      return true;
+    }
+    target.refresh();
+    var reader = new RecordReader(writer.dataset, options.apply(target.declaration().tags()));
+    long nowMillis = System.currentTimeMillis();
+    return keys.admit(
+        values.stream().map(value -> reader.read(value, nowMillis)).toList(),
+        groupHasRead,
+        mayWait);
+  }
+
+  Stored store(List<byte[]> values) {
     // Asked after the records came, so that no name which was declared before them is called bad.
     target.refresh();
     while (true) {
       Declaration declared = target.declaration();
       try {
-        Stored stored = store(values, declared, groupHasRead);
+        Stored stored = store(values, declared);
         if (declared.exists() || stored.outcome.stored() + stored.outcome.expired() == 0) {
           return stored;
         }
@@ -45,14 +59,9 @@ record BatchStore(
     }
   }
 
-  private Stored store(List<byte[]> values, Declaration declared, boolean groupHasRead)
-      throws IOException {
-    var reader = new RecordReader(options.apply(declared.tags()));
+  private Stored store(List<byte[]> values, Declaration declared) {
+    var reader = new RecordReader(writer.dataset, options.apply(declared.tags()));
     long nowMillis = System.currentTimeMillis();
-    if (keys.areInDoubt()) {
-      keys.check(
-          values.stream().map(value -> reader.read(value, nowMillis)).toList(), groupHasRead);
-    }
     writer.writeFor(declared);
     var records = new ArrayList<Parsed>(values.size());
     var refusals = new HashMap<String, Optional<String>>();

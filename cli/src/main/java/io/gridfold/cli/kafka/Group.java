@@ -5,6 +5,7 @@ import io.gridfold.cli.data.Target;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -27,7 +28,7 @@ record Group(String name, String dataset, Optional<String> cluster) {
   private static final Pattern MARK =
       Pattern.compile(
           "(?:(?<start>start of )?topic (?<topic>\\S+)(?: owed from (?<owed>\\d{1,18}))? for )?"
-              + "(?:epoch (?<epoch>\\d{1,9}) and )?(?:id (?<id>\\d+) of )?(?<owner>.*)",
+              + "(?:epoch (?<epoch>\\d{1,9}) and )?(?:id (?<id>\\d+) of |(?<missing>no id of ))?(?<owner>.*)",
           Pattern.DOTALL);
 
   static Group byDefault(String dataset, Optional<String> cluster) {
@@ -46,7 +47,7 @@ record Group(String name, String dataset, Optional<String> cluster) {
   }
 
   /** It has {@link Position#owedFrom} until the position has reached that. */
-  OffsetAndMetadata mark(Position position, @Nullable String datasetId) {
+  OffsetAndMetadata mark(Position position, Declaration target) {
     String topic = (position.isStart() ? "start of topic " : "topic ") + position.topicId();
     LogOffset from = position.owedFrom();
     String epoch = from.epoch().map(number -> "epoch " + number + " and ").orElse("");
@@ -54,7 +55,8 @@ record Group(String name, String dataset, Optional<String> cluster) {
         from.offset() > position.offset()
             ? " owed from " + from.offset() + " for " + epoch
             : " for ";
-    String id = datasetId == null ? "" : "id " + datasetId + " of ";
+    String id =
+        target.id() != null ? "id " + target.id() + " of " : target.exists() ? "" : "no id of ";
     return new OffsetAndMetadata(position.offset(), position.epoch(), topic + owed + id + owner());
   }
 
@@ -91,13 +93,38 @@ record Group(String name, String dataset, Optional<String> cluster) {
         // Another member may have made the dataset just now.
         target.refresh();
         if (!mayHave(target.declaration(), id)) {
-          throw new IOException(
-              ("the offsets of group %s belong to a dataset %s that has been deleted, so a new one would"
-                      + " miss records. Declare any tags of the new one, and give another --group")
-                  .formatted(name, dataset));
+          throw deleted();
         }
       }
     }
+  }
+
+  /**
+   * Offsets from before 0.5.1 name no dataset. If they have got past a record, one that is missing
+   * or has no reading is not theirs. Those of 0.4.0 do not say whether they have.
+   */
+  void requireFilled(Collection<OffsetAndMetadata> committed, BooleanSupplier isEmpty)
+      throws IOException {
+    boolean hasStored =
+        committed.stream()
+            .filter(offset -> offset.offset() > 0)
+            .map(Group::parse)
+            .anyMatch(mark ->
+                mark.group("topic") != null
+                    && mark.group("start") == null
+                    && mark.group("id") == null
+                    && mark.group("missing") == null
+                    && mark.group("owner").equals(owner()));
+    if (hasStored && isEmpty.getAsBoolean()) {
+      throw deleted();
+    }
+  }
+
+  private IOException deleted() {
+    return new IOException(
+        ("the offsets of group %s belong to a dataset %s that has been deleted, so a new one would"
+                + " miss records. Declare any tags of the new one, and give another --group")
+            .formatted(name, dataset));
   }
 
   private static boolean mayHave(Declaration dataset, String id) {

@@ -150,8 +150,8 @@ final class GroupOffsets {
   /** Says whether it succeeded. */
   boolean commit(Consumer<?, ?> consumer, Map<TopicPartition, Position> positions) {
     var marked = new HashMap<TopicPartition, OffsetAndMetadata>();
-    positions.forEach((partition, position) ->
-        marked.put(partition, group.mark(position, target.declaration().id())));
+    positions.forEach(
+        (partition, position) -> marked.put(partition, group.mark(position, target.declaration())));
     try {
       consumer.commitSync(marked, BROKER_TIMEOUT);
     } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
@@ -22,6 +23,7 @@ final class KafkaIngest {
   private final Properties properties;
   private final Group group;
   private final Target target;
+  private final BooleanSupplier isEmpty;
   private final RecordSink sink;
   private final BadRecordRatio badRatio;
   private final FirstStart firstStart;
@@ -29,7 +31,13 @@ final class KafkaIngest {
   private volatile boolean stopping;
 
   KafkaIngest(
-      Properties properties, Group group, Target target, RecordSink sink, BadRecordRatio badRatio) {
+      Properties properties,
+      Group group,
+      Target target,
+      BooleanSupplier isEmpty,
+      RecordSink sink,
+      BadRecordRatio badRatio) {
+    this.isEmpty = isEmpty;
     this.target = target;
     this.properties = properties;
     this.group = group;
@@ -70,6 +78,7 @@ final class KafkaIngest {
       var committed = new GroupOffsets(brokers, group, notes, target);
       var logs = new Logs(brokers, calls);
       committed.open(firstStart, logs);
+      group.requireFilled(brokers.committed(group.name()).values(), isEmpty);
       var compaction = new Compaction(logs, gaps);
       var starts = new Starts(notes, gaps, brokers::mayCompact);
       for (var consumer = first; ; consumer = consumer()) {

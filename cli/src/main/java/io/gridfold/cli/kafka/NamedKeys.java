@@ -21,8 +21,12 @@ final class NamedKeys {
   private final boolean keepsGoing;
   private long rows;
   private boolean told;
+  private boolean waited;
 
-  /** Whether the group was new at any time in this run, whose first few readings it may commit. */
+  /**
+   * Whether the group was new at any time in this run, though another member may have committed
+   * since.
+   */
   private boolean wasNew;
 
   NamedKeys(InputOptions options, boolean keepsGoing) {
@@ -35,21 +39,35 @@ final class NamedKeys {
     return !told && !named.areFound();
   }
 
-  void check(List<Parsed> batch, boolean groupHasRead) throws IOException {
+  /**
+   * Says whether a batch may be stored now. If not, it comes again with the next records.
+   *
+   * @param mayWait whether more records may come, and there is room for them
+   */
+  boolean admit(List<Parsed> batch, boolean groupHasRead, boolean mayWait) throws IOException {
     wasNew |= !groupHasRead;
     batch.forEach(named::see);
-    rows += batch.stream().mapToLong(one -> one.rows().size()).sum();
-    if (rows >= TELLING_ROWS && named.fault() instanceof String fault) {
+    boolean stops = wasNew && !keepsGoing;
+    rows = (stops ? 0 : rows) + batch.stream().mapToLong(one -> one.rows().size()).sum();
+    if (rows >= (stops ? 1 : TELLING_ROWS) && named.fault() instanceof String fault) {
       String text =
           "in the first " + Progress.count(rows, "reading") + " " + ReadOptions.withFlags(fault);
-      if (!keepsGoing && wasNew) {
+      if (stops && mayWait && rows < TELLING_ROWS) {
+        if (!waited) {
+          Progress.say("waiting for more records, since " + text);
+        }
+        waited = true;
+        return false;
+      }
+      if (stops) {
         throw new IOException(
-            (groupHasRead ? "stopped, since " : "stopped without storing, since ")
+            "stopped without storing, since "
                 + text
                 + ". Give --keep-going if only later records have it");
       }
       Progress.say(text);
       told = true;
     }
+    return true;
   }
 }

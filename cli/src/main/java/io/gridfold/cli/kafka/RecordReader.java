@@ -1,6 +1,8 @@
 package io.gridfold.cli.kafka;
 
 import io.gridfold.input.BadInputException;
+import io.gridfold.input.ExportSeal;
+import io.gridfold.input.ExportStart;
 import io.gridfold.input.Input;
 import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
@@ -15,21 +17,31 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Reads one Kafka record's value: what a file may hold, or one JSON object. Immutable. */
-record RecordReader(InputOptions options) {
+record RecordReader(String dataset, InputOptions options) {
   /**
    * A fault that hides the rest of the record counts as one bad row. So does a record of nothing
    * but lines that are passed over, since a wrong option makes each reading look like that.
    */
   Parsed read(byte[] value, long nowMillis) {
     Parsed parsed = readInAnyForm(value, nowMillis);
+    List<String> undeclared =
+        ExportSeal.isSurelyExport(List.of(parsed.rows()))
+            ? options.unread(ExportStart.tags(value))
+            : List.of();
+    if (!undeclared.isEmpty()) {
+      return bad(ExportStart.undeclared(undeclared, dataset));
+    }
     if (parsed.rows().size() > 0
         || parsed.rejected() > 0
         || parsed.passedOver() == 0
         || parsed.hasColumns()) {
       return parsed;
     }
-    String cause =
-        "the record has no reading, only lines that --skip covers or that look like titles or comments";
+    return bad(
+        "the record has no reading, only lines that --skip covers or that look like titles or comments");
+  }
+
+  private static Parsed bad(String cause) {
     return new Parsed(Rows.NONE, 1, List.of(new Parsed.BadRow(1, cause)), 0);
   }
 

@@ -25,6 +25,7 @@ final class RecordSink {
   private final BadRecordRatio badRatio;
   private final List<ConsumerRecord<byte[], byte[]>> unread = new ArrayList<>();
 
+  private final long startMillis = System.currentTimeMillis();
   private long batchBytes;
   private long stored;
   private long expired;
@@ -60,14 +61,24 @@ final class RecordSink {
     return batchBytes >= BATCH_BYTES;
   }
 
-  /** Returns once the cluster has acknowledged the good rows. */
-  void flush(boolean groupHasRead) throws IOException {
+  /** Whether the last flush has left records unstored, so that nothing may be committed. */
+  boolean holdsRecords() {
+    return !unread.isEmpty();
+  }
+
+  /** Returns once the cluster has acknowledged the good rows, unless they wait for a named key. */
+  void flush(boolean groupHasRead, boolean isAtEnd) throws IOException {
+    boolean hasNews = hasBatch() || isAtEnd;
     batchBytes = 0;
-    if (unread.isEmpty()) {
+    if (unread.isEmpty() || !hasNews) {
       return;
     }
-    BatchStore.Stored batch =
-        store.store(unread.stream().map(ConsumerRecord::value).toList(), groupHasRead);
+    List<byte[]> values = unread.stream().map(ConsumerRecord::value).toList();
+    long bytes = values.stream().mapToLong(value -> RECORD_BYTES + (long) value.length).sum();
+    if (!store.admits(values, groupHasRead, !isAtEnd && bytes < BATCH_BYTES)) {
+      return;
+    }
+    BatchStore.Stored batch = store.store(values);
     RecordWriter.Outcome outcome = batch.outcome();
     stored += outcome.stored();
     expired += outcome.expired();
@@ -122,7 +133,7 @@ final class RecordSink {
     boolean mostlyBad = badRows > goodRows;
     if (!mostlyBad && goodRows > 0) {
       if (allExpired) {
-        badRatio.expired();
+        badRatio.expired(record.timestamp() >= startMillis);
       } else {
         badRatio.good();
       }

@@ -48,8 +48,8 @@ final class RecordWriter implements AutoCloseable {
     }
   }
 
+  final String dataset;
   private final Gridfold cluster;
-  private final String dataset;
   private Pipeline pipeline = new Pipeline(Uploader.IN_FLIGHT);
   private RowsBuilder batch = new RowsBuilder(0);
   private Outcome outcome = new Outcome();

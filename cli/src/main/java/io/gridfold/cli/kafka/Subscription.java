@@ -55,22 +55,26 @@ record Subscription(
             idle
                 && end != null
                 && !stopping.getAsBoolean()
-                && end.isReached(consumer)
+                && isReached(end, consumer)
                 && patiently(offsets::requireSameLogs);
       } catch (OffsetOutOfRangeException e) {
         idle = false;
         patiently(() -> offsets.recover(e));
       }
-      sink.flush(group.hasRead());
+      sink.flush(group.hasRead(), last);
       last |= stopping.getAsBoolean();
       if (!badRatio.isNearlyAll(group.hasRead())) {
         sink.keepBadRecords();
-        offsets.commit();
+        if (!sink.holdsRecords()) {
+          offsets.commit();
+        }
         last &= stopping.getAsBoolean() || offsets.isAllCommitted();
       } else if (last
           || badRatio.isSettled(idle && hasCaughtUp(consumer))
-          || sink.unkeptBytes() > MAX_UNKEPT_BYTES) {
+          || (sink.unkeptBytes() > MAX_UNKEPT_BYTES && !badRatio.hasWorked() && !group.hasRead())) {
         throw badRatio.failure();
+      } else if (sink.unkeptBytes() > MAX_UNKEPT_BYTES) {
+        sink.keepBadRecords();
       }
       if (!last && System.nanoTime() - reportNanos >= REPORT_NANOS) {
         sink.report();
@@ -105,6 +109,12 @@ record Subscription(
       offsets.advance(polled);
     } while (!polled.isEmpty() && !sink.isFull() && !stopping.getAsBoolean());
     return sink.hasBatch();
+  }
+
+  private static boolean isReached(End end, Consumer<?, ?> consumer)
+      throws IOException, TopicMadeAgain {
+    var reached = new boolean[1];
+    return patiently(() -> reached[0] = end.isReached(consumer)) && reached[0];
   }
 
   /** An empty poll may as well come from a slow link or a broker that is away. */

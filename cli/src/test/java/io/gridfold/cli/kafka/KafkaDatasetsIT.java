@@ -2,15 +2,15 @@ package io.gridfold.cli.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.gridfold.cli.data.Samples;
 import io.gridfold.cli.data.Trucks;
 import io.gridfold.cli.fixture.Gate;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.Gridfold.Result;
+import java.nio.file.Files;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,11 +109,26 @@ class KafkaDatasetsIT extends KafkaFixture {
     createTopic("trickle");
     send("trickle", List.of(Samples.json(0).getBytes(UTF_8)));
     Process ingest = follow("trickle", "--tag=heading=bearing");
-    Gridfold.await("the first commit", () -> committed(group("trickle")) == 1);
+    Gridfold.await("the first record", () -> log("trickle").contains("1 record"));
     send("trickle", List.of((Samples.json(1) + "\n").repeat(20).getBytes(UTF_8)));
-    Gridfold.await("its end", () -> !ingest.isAlive() || committed(group("trickle")) > 1);
-    assertEquals(1, committed(group("trickle")));
+    Gridfold.await("its end", () -> !ingest.isAlive() || committed(group("trickle")) > 0);
+    assertEquals(0, committed(group("trickle")));
     assertEquals(1, ingest.exitValue());
+    assertFails("\"bearing\"", toEnd(live, "trickle", "--tag=heading=bearing"));
+    Samples.assertHolds(0, live, 0, "trickle");
+  }
+
+  @Test
+  void theFirstFewReadingsWaitForANamedKey() throws Exception {
+    new Trucks(live).declare("few", Trucks.TAGS);
+    createTopic("few");
+    send("few", 0, 3);
+    assertFails("\"bearing\"", toEnd(live, "few", "--tag=heading=bearing"));
+    var _ = follow("few", "--tag=heading=bearing");
+    Gridfold.await("the wait", () -> log("few").contains("waiting for more"));
+    send("few", List.of(Samples.json(3).replace("}", ",\"bearing\":7}").getBytes(UTF_8)));
+    Gridfold.await("the commit", () -> committed(group("few")) == 4);
+    Samples.assertHolds(4, live, 0, "few");
   }
 
   @Test
@@ -124,7 +139,6 @@ class KafkaDatasetsIT extends KafkaFixture {
     assertTrue(said.contains("2 records; 0 bad records"), said);
   }
 
-  /** Expected to fail, so it counts as skipped. It fails once the promise holds. */
   @Test
   void olderOffsetsDoNotOutliveTheirDataset() throws Exception {
     var trucks = topicOfTrucks("older");
@@ -138,12 +152,65 @@ class KafkaDatasetsIT extends KafkaFixture {
     admin.alterConsumerGroupOffsets(group("older"), offsets).all().get();
     trucks.delete("older");
     send("older", 100, 105);
-    Result result = toEnd(live, "older");
-    assertThrows(
-        AssertionError.class,
-        () -> assertFails("has been deleted", result),
-        "the known issue is gone");
-    abort("A known issue: the group is not refused. " + result.succeeded());
+    assertFails("has been deleted", toEnd(live, "older"));
+    trucks.declare("older", Trucks.TAGS);
+    assertFails("has been deleted", toEnd(live, "older"));
+  }
+
+  @Test
+  void aGroupThatHasHadOnlyBadRecordsGoesOnWithNoDataset() throws Exception {
+    createTopic("junk");
+    send("junk", List.of("junk".getBytes(UTF_8)));
+    toEnd(live, "junk", "--keep-going").succeeded();
+    send("junk", 0, 5);
+    toEnd(live, "junk").succeeded();
+    Samples.assertHolds(5, live, 0, "junk");
+  }
+
+  @Test
+  void aRecordThatIsAnExportNeedsItsTagsDeclared() throws Exception {
+    var trucks = new Trucks(live);
+    trucks.declare("source", Trucks.TAGS);
+    live.write(0, "source", Trucks.csv(40));
+    createTopic("copy");
+    send("copy", List.of(live.get(0, "/v1/datasets/source/readings").body().getBytes(UTF_8)));
+    assertFails("has not declared", toEnd(live, "copy"));
+    trucks.declare("copy", Trucks.TAGS);
+    toEnd(live, "copy").succeeded();
+    trucks.assertHolds(40, "copy");
+  }
+
+  @Test
+  void aFeedThatTurnsExpiredIsNotCommitted() throws Exception {
+    Process ingest = followAfterGoodRecords("turned");
+    String old = Samples.json(0).replace("1700000000000", "\"1970-01-20T00:00:00Z\"");
+    send("turned", Collections.nCopies(10_000, old.getBytes(UTF_8)));
+    Gridfold.await("its end", () -> !ingest.isAlive() || committed(group("turned")) > 200);
+    assertTrue(committed(group("turned")) <= 200);
+    assertEquals(1, ingest.exitValue());
+    assertTrue(log("turned").contains("--time-unit"));
+  }
+
+  @Test
+  void aBurstOfLargeBadRecordsDoesNotEndAWorkingIngest() throws Exception {
+    Process ingest = followAfterGoodRecords("burst");
+    send("burst", Collections.nCopies(300, "x".repeat(100_000).getBytes(UTF_8)));
+    Gridfold.await("the burst", () -> !ingest.isAlive() || log("burst").contains("300 bad"));
+    assertTrue(ingest.isAlive());
+    send("burst", 100, 200);
+    Gridfold.await("the last commit", () -> committed(group("burst")) == 500);
+    try (var kept = Files.lines(dir.resolve("gridfold-burst.rejected.ndjson"))) {
+      assertEquals(300, kept.count());
+    }
+  }
+
+  private Process followAfterGoodRecords(String name) throws Exception {
+    new Trucks(live).client().request("PUT", "/v1/datasets/" + name + "?retention=15000d", null);
+    createTopic(name);
+    send(name, 0, 100);
+    Process ingest = follow(name);
+    Gridfold.await("the first commit", () -> committed(group(name)) == 100);
+    return ingest;
   }
 
   private Trucks topicOfTrucks(String name) throws Exception {
