@@ -90,7 +90,8 @@ public final class TokenCommand {
       @Parameters(paramLabel = "NAME", description = "As in 'read', for read.token.") String name)
       throws IOException {
     Map<Path, List<String>> lists = lists(secrets);
-    Path file = secrets.tokenFile(Names.check(name.replaceFirst("\\.token$", "")));
+    String stem = Names.check(name.replaceFirst("\\.token$", ""));
+    Path file = secrets.tokenFile(Files.exists(secrets.tokenFile(name)) ? name : stem);
     if (!Files.exists(file)) {
       throw new IOException("there is no " + file + ". Put the token to revoke in that file");
     }

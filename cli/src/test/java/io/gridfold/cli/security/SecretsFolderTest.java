@@ -235,4 +235,12 @@ class SecretsFolderTest {
     assertTrue(message.contains(why), message);
     assertFalse(message.contains("is null"), message);
   }
+
+  @Test
+  void aTokenThatIsNamedLikeAnothersFileIsTheOneRevoked() {
+    assertEquals("", run(new TokenCommand(), "add read.token write"));
+    assertEquals("", run(new TokenCommand(), "revoke read.token"));
+    assertTrue(Files.exists(dir.resolve("read.token")));
+    assertFalse(Files.exists(dir.resolve("read.token.token")));
+  }
 }
