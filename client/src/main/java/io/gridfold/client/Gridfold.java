@@ -3,6 +3,7 @@ package io.gridfold.client;
 import io.gridfold.client.Transport.Request;
 import java.net.http.HttpHeaders;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,8 +48,12 @@ public final class Gridfold {
   }
 
   WriteResult write(String dataset, List<Reading> readings, String onError) {
-    return write(
-        dataset, JSON, Json.readings(readings), Map.of("time_unit", "ms", "on_error", onError));
+    var parameters = new HashMap<>(Map.of("time_unit", "ms", "on_error", onError));
+    if (readings.stream().anyMatch(reading -> !reading.tags().isEmpty())) {
+      // A reading's position has its signs, whatever an undeclared tag says.
+      parameters.put("hemispheres", "none");
+    }
+    return write(dataset, JSON, Json.readings(readings), parameters);
   }
 
   /** The same for a ready body, such as {@code text/csv}, with the HTTP API's parameters. */

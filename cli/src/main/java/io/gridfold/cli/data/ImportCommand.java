@@ -1,10 +1,12 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.InputFormat;
 import io.gridfold.input.Quantity;
 import io.gridfold.input.StoredReadings;
+import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -77,10 +80,10 @@ public final class ImportCommand implements Callable<Integer> {
     // A wrong name must fail before the cluster is asked.
     var _ = new Sources(files);
     if (dryRun) {
-      boolean asks = reading.namesTags();
       ImportRun run =
-          runWith(
-              asks ? DeclaredTags.of(cluster.connect(), dataset) : Tags.NONE, dropTags || !asks);
+          reading.namesTags()
+              ? dryRunAt(cluster.connect())
+              : runWith(Tags.NONE, true, (_, _) -> false);
       var rows = new AtomicLong();
       String read = run.load((batch, _) -> rows.addAndGet(batch.size()), () -> {}, rows::get);
       run.requireGoodRows(rows.get());
@@ -93,18 +96,27 @@ public final class ImportCommand implements Callable<Integer> {
     return 0;
   }
 
-  private ImportRun runWith(Tags tags, boolean mayDropTags) throws IOException {
+  private ImportRun dryRunAt(Gridfold client) throws IOException {
+    return runWith(
+        DeclaredTags.of(client, dataset),
+        dropTags,
+        (tags, first) -> ExportSources.anyHolds(client, tags, first));
+  }
+
+  private ImportRun runWith(
+      Tags tags, boolean mayDropTags, BiPredicate<List<String>, Rows> hasSource)
+      throws IOException {
     var settings =
         new ImportReader.Settings(
             format, reading.toInputOptions(dataset, onError, tags), future, partial);
-    return new ImportRun(files, settings, new TagCheck(dataset, settings, mayDropTags));
+    return new ImportRun(files, settings, new TagCheck(dataset, settings, mayDropTags, hasSource));
   }
 
   /** Gives false if the files must be read again, with the tags that were declared meanwhile. */
   private boolean store() throws IOException {
     try (var uploader = Uploader.connect(cluster, parallel, RETRY_FOR)) {
       var sender = new ImportSender(uploader, dataset);
-      ImportRun run = runWith(sender.tags, dropTags);
+      ImportRun run = runWith(sender.tags, dropTags, uploader::hasSource);
       try {
         String sent =
             run.load(

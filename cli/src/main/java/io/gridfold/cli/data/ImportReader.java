@@ -9,6 +9,7 @@ import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
 import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -46,11 +47,15 @@ final class ImportReader {
   /** The names of its tags, if it is one. */
   final List<String> exportedTags;
 
+  /** The readings in its opening bytes, without their tags. */
+  final Rows firstRows;
+
   private final BufferedInputStream in;
   private final boolean piped;
   private final Settings settings;
 
   private Rows held = Rows.NONE;
+  private final RowsBuilder start = new RowsBuilder(0);
 
   /** The number of rows above each repeated header that the seal has yet to be shown. */
   private final ArrayDeque<Long> headers = new ArrayDeque<>();
@@ -70,6 +75,7 @@ final class ImportReader {
             ? settings.format
             : table ? InputFormat.NDJSON : InputFormat.ofContent(head, settings.options);
     sealed = opensAsExport();
+    firstRows = start.build();
     stored = sealed || settings.future;
   }
 
@@ -82,8 +88,9 @@ final class ImportReader {
           settings.options.forFieldsOnly(format),
           new ByteArrayInputStream(Sources.peek(in, OPENING_BYTES)),
           () -> StoredReadings.CLOCK_MILLIS,
-          ExportSeal.OPENING_ROWS,
+          1,
           batch -> {
+            start.add(batch.rows(), 0, batch.rows().size());
             seal.add(batch.rows());
             opening[0] |= seal.isOpen();
           });

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /**
  * Saves a download. A file appears only once it is whole and on disk, and a download to a file
@@ -31,11 +32,21 @@ final class Saver {
   private static final int ATTEMPTS = 3;
   private static final int BUFFER_BYTES = 1 << 16;
 
+  /** What the shell has opened, perhaps to append to it. */
+  private static final Pattern DESCRIPTOR =
+      Pattern.compile("/dev/stderr|/(dev|proc/self)/fd/[0-9]+");
+
   private Saver() {}
+
+  private static boolean isStandardOutput(Path target) {
+    return target.equals(Sources.STANDARD)
+        || target.toString().matches("/dev/stdout|/(dev|proc/self)/fd/1");
+  }
 
   /** Whether the target is standard output, a pipe or a device, where a part cannot be hidden. */
   static boolean isStream(Path target) {
-    return target.equals(Sources.STANDARD)
+    return isStandardOutput(target)
+        || DESCRIPTOR.matcher(target.toString()).matches()
         || (Files.exists(target) && !Files.isRegularFile(target));
   }
 
@@ -47,10 +58,10 @@ final class Saver {
   static void save(Supplier<Download> source, Path target, Copy copy, Keeper keeper)
       throws IOException {
     boolean gzip = FileType.of(target).gzip();
-    if (target.equals(Sources.STANDARD)) {
+    if (isStandardOutput(target)) {
       write(source, new WholeWrites(new FileOutputStream(FileDescriptor.out)), false, copy);
     } else if (isStream(target)) {
-      try (var device = new FileOutputStream(target.toFile())) {
+      try (var device = new FileOutputStream(target.toFile(), Files.isRegularFile(target))) {
         write(source, device, gzip, copy);
       }
     } else {

@@ -2,16 +2,20 @@ package io.gridfold.cli.data;
 
 import io.gridfold.cli.parquet.ParquetInput;
 import io.gridfold.input.BadInputException;
+import io.gridfold.input.ExportSeal;
 import io.gridfold.input.ExportStart;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.NamedTags;
 import io.gridfold.input.Parsed;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Refuses an import that would lose tags, since no later one could add them: an export with tags
@@ -33,6 +37,7 @@ final class TagCheck {
   private final String dataset;
   private final ImportReader.Settings settings;
   private final boolean mayDrop;
+  private final BiPredicate<List<String>, Rows> hasSource;
   private final NamedTags named;
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
   private long pipedRows;
@@ -41,8 +46,14 @@ final class TagCheck {
    * Prepares for one reading of the files.
    *
    * @param mayDrop whether the tags of an export or of a folder may be lost
+   * @param hasSource whether a dataset with some tags holds a reading
    */
-  TagCheck(String dataset, ImportReader.Settings settings, boolean mayDrop) {
+  TagCheck(
+      String dataset,
+      ImportReader.Settings settings,
+      boolean mayDrop,
+      BiPredicate<List<String>, Rows> hasSource) {
+    this.hasSource = hasSource;
     this.dataset = dataset;
     this.settings = settings;
     this.mayDrop = mayDrop;
@@ -51,6 +62,14 @@ final class TagCheck {
 
   void checkTable(Path file, ParquetInput table, Content content) throws IOException {
     refuse(unread(table.exportedTags()));
+    for (String group : table.groups()) {
+      if (!mayDrop && settings.options().namesTag(group)) {
+        throw new BadInputException(
+            "the tag's column "
+                + BadInputException.quote(group)
+                + " is a struct or a list; name a column inside a struct with --tag, or give --drop-tags");
+      }
+    }
     search(file, new NamedTags(InputOptions.DEFAULTS), content);
   }
 
@@ -84,14 +103,28 @@ final class TagCheck {
     if (unread.isEmpty()) {
       return;
     }
-    if (reader.sealed || (!Sources.isPipe(file) && FileStamp.showsUnchanged(file))) {
+    if (reader.sealed
+        || (!Sources.isPipe(file) && FileStamp.showsUnchanged(file))
+        || (!mayBeOfFeed(reader.firstRows)
+            && hasSource.test(reader.exportedTags, reader.firstRows))) {
       refuse(unread);
     }
-    // A tiny or sorted export has the bytes of any other file with unused columns.
+    // Any other tiny or sorted export has the bytes of a file with unused columns.
     Progress.say(
         Sources.name(file)
             + ": not stored, since the dataset has no such tag: "
             + String.join(", ", unread));
+  }
+
+  /**
+   * Such a file may be what filled the other dataset: its order is that of time, and no export's.
+   */
+  private static boolean mayBeOfFeed(Rows rows) {
+    var order = new ExportSeal.Check(Tags.NONE);
+    order.add(rows);
+    return !order.isUnchanged()
+        && IntStream.range(1, rows.size())
+            .allMatch(row -> rows.timeMillis()[row - 1] <= rows.timeMillis()[row]);
   }
 
   /** For each batch, since an export with further tags may follow the first. */

@@ -10,6 +10,7 @@ import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,6 +63,12 @@ public final class Uploader implements AutoCloseable {
     return new Target(
         dataset,
         () -> Persistence.within(retryFor, onRetry, () -> Declaration.of(cluster, dataset)));
+  }
+
+  /** Whether a dataset with these tags holds this reading. It outwaits trouble too. */
+  boolean hasSource(List<String> tags, Rows first) {
+    return Persistence.within(
+        retryFor, onRetry, () -> ExportSources.anyHolds(cluster, tags, first));
   }
 
   /**

@@ -231,6 +231,6 @@ record ColumnText(boolean isNumber, Function<ColumnReader, Cells> ofBatch) {
             + BadInputException.quote(column.fieldPath().toString())
             + " has the type "
             + type
-            + ", which is no text, number or time");
+            + ", which is not read; write it as text, integers, floats of 32 or 64 bits, decimals or times");
   }
 }

@@ -98,6 +98,16 @@ public final class ParquetInput implements AutoCloseable {
         : List.of();
   }
 
+  /** The names of its structs and lists, which hold no one cell for a row. */
+  public List<String> groups() {
+    return file.getFileSchema().getColumns().stream()
+        .map(ColumnSchema::fieldPath)
+        .filter(path -> path.elements().size() > 1)
+        .map(path -> path.topLevelName())
+        .distinct()
+        .toList();
+  }
+
   /** Hands on batches of readings, with their bad rows. */
   public void read(
       InputOptions options, LongSupplier clockMillis, int batchRows, Consumer<Parsed> sink)

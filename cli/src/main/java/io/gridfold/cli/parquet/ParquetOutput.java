@@ -55,7 +55,16 @@ public final class ParquetOutput implements AutoCloseable {
   /** The stream stays open. */
   public ParquetOutput(OutputStream out, long cut, Tags tags) throws IOException {
     this.tags = tags;
-    var config = WriterConfig.builder().compression(Compression.zstd()).build();
+    // A group of rows waits in memory, in buffers that double as they grow.
+    long groupBytes =
+        Math.min(
+            WriterConfig.DEFAULT_ROW_GROUP_BUFFER_TARGET_BYTES,
+            Runtime.getRuntime().maxMemory() / 8);
+    var config =
+        WriterConfig.builder()
+            .compression(Compression.zstd())
+            .rowGroupBufferTargetBytes(groupBytes)
+            .build();
     file = ParquetFileWriter.create(new StreamFile(out), schema(tags), config);
     file.keyValueMetadata(CUT_KEY, Long.toString(cut));
   }

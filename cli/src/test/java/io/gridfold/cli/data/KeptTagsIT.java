@@ -9,6 +9,7 @@ import io.gridfold.cli.fixture.Gate;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.Gridfold.Result;
 import io.gridfold.cli.fixture.TestCluster;
+import io.gridfold.client.Reading;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -17,6 +18,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +89,23 @@ class KeptTagsIT {
         format.equals("csv") ? "header" : "class, heading",
         Gridfold.run(command(cluster.url(0), "import", "joined", "-"), both));
     trucks.assertMissing("joined");
+  }
+
+  @Test
+  void soIsOneThatIsSortedOrTinyWhileTheClusterHasItsSource() throws Exception {
+    trucks.declare("source", Trucks.TAGS);
+    cluster.write(0, "source", Trucks.csv(100).replace("0,2023", "0,2022"));
+    String sorted =
+        String.join(
+            "\n", run("export", "source", "--format=ndjson").succeeded().lines().sorted().toList());
+    String tiny = run("export", "source", "--sensor=v1").succeeded();
+    for (String text : List.of(sorted, tiny)) {
+      Path file = Files.writeString(dir.resolve("unsealed"), text);
+      assertFails("class, heading", run("import", "unsealed", file));
+      assertFails(
+          "--drop-tags", Gridfold.run(command(cluster.url(0), "import", "unsealed", "-"), text));
+    }
+    trucks.assertMissing("unsealed");
   }
 
   @Test
@@ -234,6 +253,33 @@ class KeptTagsIT {
       assertEquals(1, kept.size());
       assertEquals(edited, Files.readString(kept.getFirst()));
     }
+  }
+
+  @Test
+  void anExportToTheNameOfStandardOutputIsAppended() throws Exception {
+    String one = run("export", "roads", "--sensor=v1").succeeded();
+    Path all = Files.writeString(dir.resolve("all.csv"), one);
+    for (String name : List.of("/dev/stdout", "/dev/fd/1")) {
+      var export = command(cluster.url(0), "export", "roads", "--sensor=v1", "-o", name);
+      export.redirectOutput(ProcessBuilder.Redirect.appendTo(all.toFile()));
+      assertEquals(0, export.start().waitFor());
+    }
+    assertEquals(one.repeat(3), Files.readString(all));
+  }
+
+  @Test
+  void aReadingsTagsAreNoHemispheres() {
+    var reading = new Reading("a", Instant.ofEpochMilli(Samples.START_MILLIS), 52.5, 13.4, 1);
+    var tagged = reading.tag("direction", "west").tag("carriageway", "north");
+    assertEquals(1, trucks.client().write("ways", List.of(tagged)).accepted());
+  }
+
+  @Test
+  void aTagThatIsAStructOfATableIsNotStoredAsNull() throws Exception {
+    Path table = Path.of(getClass().getResource("/parquet/odd.parquet").toURI());
+    trucks.declare("struct", "{\"a\":[\"c\",\"d\"]}");
+    assertFails("struct or a list", run("import", "struct", table));
+    run("import", "struct", "--drop-tags", table).succeeded();
   }
 
   private static void fill(String dataset, int count) throws Exception {

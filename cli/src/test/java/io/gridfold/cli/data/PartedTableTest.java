@@ -67,7 +67,9 @@ class PartedTableTest {
     sent.set(0);
     var options = InputOptions.of(Map.of(), Tags.parse("class:truck"));
     var settings = new ImportReader.Settings(null, options, false, false);
-    var run = new ImportRun(List.of(files), settings, new TagCheck("speed", settings, mayDrop));
+    var run =
+        new ImportRun(
+            List.of(files), settings, new TagCheck("speed", settings, mayDrop, (_, _) -> false));
     run.load((rows, _) -> sent.addAndGet(rows.size()), () -> {}, sent::get);
     run.requireGoodRows(sent.get());
     return sent.get();
