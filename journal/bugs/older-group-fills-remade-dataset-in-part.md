@@ -1,4 +1,4 @@
-# A group of 0.5.0 fills a remade dataset in part (open)
+# A group of 0.5.0 filled a remade dataset in part
 
 **Found by** an independent test of the fixes of input.
 
@@ -6,6 +6,11 @@
 
 **Cause.** The offsets of 0.5.0 do not name the dataset's id.
 
-**No fix was built.** One could refuse offsets that have passed a record while the dataset is missing. That would also refuse a group whose records were all bad or empty, and `KafkaOffsetsIT.aGroupOfTheLastReleaseGoesOnWhereItWas` has an older group go on in that state. Once the dataset is declared again, nothing shows the deletion.
+**Fix.** Such offsets are refused if they have got past a record, and the dataset is missing, or has neither a retention nor a reading. New offsets say `no id` while there is no dataset, and are not refused.
 
-**Test.** `KafkaDatasetsIT.olderOffsetsDoNotOutliveTheirDataset`, which is expected to fail.
+**Cost.** An older group whose records were all bad needs another `--group` too.
+
+**Still open.** A remade dataset that has other readings or a retention, or that the token may not read, looks like the old one. 0.5.0 wrote nothing down that tells them apart.
+Only reading every upgraded group's topics again would be sure, and that would store what a start at `latest` had left out. `norIfTheNewOneHasOtherReadings` is expected to fail.
+
+**Test.** `KafkaDatasetsIT.olderOffsetsDoNotOutliveTheirDataset`, seen to fail without the fix.

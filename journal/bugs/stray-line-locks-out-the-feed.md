@@ -12,6 +12,6 @@
 
 **Cost.** Lines that were taken under a guess stay among the later ones. That also goes for a dataset that was declared, and still empty, before its first line. A guess starts with `?` in the ledger.
 
-**Still open.** A feed of another name, such as `cars value=`, is still refused after a stray line, until it names its field like the dataset or gives `value=value`. Backups could carry the quantity, and an admin could set it; neither was tried. `known-issues/stray-line-locks-out-another-name.py` shows it.
+**Later.** A feed of another name got [its own fix](stray-line-locks-out-another-name.md), and a guess is now kept only for an empty dataset.
 
 **Test.** `QuantityClaimsTest.aStrayLineDoesNotLockOutWhatAnOlderDatasetIsNamedFor`, seen to fail without the fix. The case that first showed the bug now passes.

@@ -93,6 +93,16 @@ class QuantityClaimsTest {
     await(other.claimQuantity("speed", "cars")).join();
   }
 
+  @Test
+  @ExpectedToFail("the stray line is taken")
+  void aStrayLineIsRefusedJustAfterARestore() {
+    fill("fleet");
+    await(one.claimQuantity("fleet", "cars")).join();
+    assertTrue(
+        await(one.claimQuantity("fleet", "coolant")).isCompletedExceptionally(),
+        "the stray line is taken");
+  }
+
   private void fill(String dataset) {
     var rows = new RowsBuilder(1);
     rows.add("a", World.EPOCH_MILLIS, 1, 2, 3);

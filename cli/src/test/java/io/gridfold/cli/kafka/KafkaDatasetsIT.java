@@ -2,7 +2,9 @@ package io.gridfold.cli.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.gridfold.cli.data.Samples;
 import io.gridfold.cli.data.Trucks;
@@ -141,20 +143,38 @@ class KafkaDatasetsIT extends KafkaFixture {
 
   @Test
   void olderOffsetsDoNotOutliveTheirDataset() throws Exception {
-    var trucks = topicOfTrucks("older");
-    toEnd(live, "older").succeeded();
-    var offsets =
-        new HashMap<>(
-            admin.listConsumerGroupOffsets(group("older")).partitionsToOffsetAndMetadata().get());
-    offsets.replaceAll((_, at) ->
-        new OffsetAndMetadata(
-            at.offset(), at.leaderEpoch(), at.metadata().replaceFirst("id \\d+ of ", "")));
-    admin.alterConsumerGroupOffsets(group("older"), offsets).all().get();
-    trucks.delete("older");
-    send("older", 100, 105);
+    var trucks = olderGroupOfDeleted("older");
     assertFails("has been deleted", toEnd(live, "older"));
     trucks.declare("older", Trucks.TAGS);
     assertFails("has been deleted", toEnd(live, "older"));
+  }
+
+  /** Expected to fail, so it counts as skipped. It fails once the promise holds. */
+  @Test
+  void norIfTheNewOneHasOtherReadings() throws Exception {
+    olderGroupOfDeleted("refilled");
+    live.write(0, "refilled", Samples.csv(0, 1));
+    Result result = toEnd(live, "refilled");
+    assertThrows(
+        AssertionError.class,
+        () -> assertFails("has been deleted", result),
+        "the known issue is gone");
+    abort("A known issue: the group is not refused. " + result.succeeded());
+  }
+
+  private Trucks olderGroupOfDeleted(String name) throws Exception {
+    var trucks = topicOfTrucks(name);
+    toEnd(live, name).succeeded();
+    var offsets =
+        new HashMap<>(
+            admin.listConsumerGroupOffsets(group(name)).partitionsToOffsetAndMetadata().get());
+    offsets.replaceAll((_, at) ->
+        new OffsetAndMetadata(
+            at.offset(), at.leaderEpoch(), at.metadata().replaceFirst("id \\d+ of ", "")));
+    admin.alterConsumerGroupOffsets(group(name), offsets).all().get();
+    trucks.delete(name);
+    send(name, 100, 105);
+    return trucks;
   }
 
   @Test

@@ -1,0 +1,19 @@
+# A misspelt option stored a tag as null
+
+**Found by** an independent test of input with tags.
+
+**How it showed.** `tag.heading=baering` over HTTP, and `columns=...,haeding` anywhere, stored null headings with no refusal.
+
+**Cause.** A reading may lack a tag, and may have unread keys, so nothing looked at either.
+
+**Fix.** `MisspeltTags` refuses when three things meet: the wanted name is absent, an unread name is one letter from it, and that holds a value of the tag.
+For keys it searches the first 16 KiB of the request, and reads those again under the corrected option. For `columns=` the row is bad.
+Digits never count as a slip, nor do short names of angles, since `cog` and `sog` stand side by side in ships' feeds.
+
+**What no rule can settle.** `tag.heading=course` with `{"bearing": 5}` is a mistake, and with `{"accuracy": 5}` a parked car. They differ only in what the words mean.
+The manual promises that the second is stored, and line protocol has no null to send in its place. Counting requests does not help, since a fleet may be parked all night.
+So refusing the first drops sound readings. `wrong-tag-key-is-stored-as-null` shows what is left.
+
+**Cost.** A request that lacks a named key has 16 KiB searched. That was not timed.
+
+**Test.** Two in `DroppedTagsTest`, seen to fail without the fix. The script now holds. `aRequestMayLackARareTagBesideOtherKeys` guards ordinary feeds.

@@ -1,0 +1,22 @@
+# A tiny or sorted export lost its tags
+
+**Found by** an independent test of the fixes of input.
+
+**How it showed.** `import` loaded it into a dataset with no tags, with status 0 and a notice. Posted exports of 32 rows or fewer, and those in Kafka records, got no notice.
+
+**Cause.** Only the order of rows showed that text is an export.
+
+**Fix.** `import` looks for the source (`ExportSources`): a dataset that has these tags, and a reading with the first row's time, place and value.
+A node and the ingest know a whole export from 20 rows on, whose order comes by chance once in 19 trillion.
+
+**A failed attempt.** At first any text with a source was refused. That refused the very file which had filled the source, and three tests of ordinary use failed.
+So text in order of time still loads, unless that is also a tiny export's order.
+
+**Not chosen.** Quotes around the tags' names in the header would survive `sort`. But they would change what every program reads that splits the header at commas.
+
+**What no rule can settle.** An export from another cluster that has lost its order, or one that was sorted by time, can have the same bytes as a program's own file with unused columns, and meet the same cluster.
+The manual promises that such a file loads. `other-clusters-tiny-export-loses-tags` shows it. A token that may not read the source finds none either.
+
+**Cost.** For such text, one list of the datasets, and one small query for each that has the tags.
+
+**Test.** `KeptTagsIT.soIsOneThatIsSortedOrTinyWhileTheClusterHasItsSource`, `DroppedTagsTest.aShortExportNeedsItsTagsDeclared` and `KafkaDatasetsIT.aRecordThatIsAnExportNeedsItsTagsDeclared`, seen to fail without the fix. The script now holds.
