@@ -1,6 +1,7 @@
 package io.gridfold.node;
 
 import io.gridfold.api.Export;
+import io.gridfold.control.Beats;
 import io.gridfold.control.FirstCheck;
 import io.gridfold.control.Heart;
 import io.gridfold.env.NodeId;
@@ -98,7 +99,7 @@ final class Roles {
     clock = new ClusterClock(context, relays);
 
     stores = Stores.of(context.env(), settings);
-    tiles = new Tiles(context, stores, worker, memory, reserve, this::export);
+    tiles = new Tiles(context, stores, worker, memory, reserve, this::export, new Beats(context));
     reads = new ReadServer(context, tiles);
     progress = new ProgressReports(context, tiles, () -> firstReadyAtCut != Long.MAX_VALUE);
     writes = new WriteGateway(context, commands, sampler, memory, clock::earliest);

@@ -7,6 +7,7 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
+import io.gridfold.peer.BulkCalls;
 import io.gridfold.store.StoredTile;
 import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
@@ -47,7 +48,9 @@ final class Acquirer {
   private final Tiles tiles;
   private final Stores stores;
   private final RowSource rowSource;
+  private final CopyCheck copyCheck;
   private final CopyPace pace;
+  private final BulkCalls fetches;
   private final Pacer pacer;
   private final Pacer retrier;
   private final LongConsumer copiesCounter;
@@ -72,12 +75,14 @@ final class Acquirer {
   /** Those that have yet to try their own files. At a start that is all of history. */
   private final ArrayDeque<Replica> unopened = new ArrayDeque<>();
 
-  Acquirer(Context context, Tiles tiles, Stores stores, RowSource rowSource) {
+  Acquirer(Context context, Tiles tiles, Stores stores, RowSource rowSource, CopyCheck copyCheck) {
     this.context = context;
     this.tiles = tiles;
     this.stores = stores;
     this.rowSource = rowSource;
+    this.copyCheck = copyCheck;
     pace = new CopyPace(context);
+    fetches = new BulkCalls(context.loop(), context.peers());
     room = new CopyRoom(context, tiles.reserve);
     pacer = new Pacer(context.loop(), () -> Tuning.MILLIS, this::startSome);
     retrier = new Pacer(context.loop(), () -> RETRY_NANOS, this::startSome);
@@ -194,12 +199,33 @@ final class Acquirer {
                 succeed(opened, Objects.requireNonNull(opened.durable()).cut());
               }
             });
-      } else if (replica.damage != null
-          && replica.mapped == null
-          && context.map().gaps().lacksReadings(tile.id())) {
-        fail("its damaged files may hold readings that no other copy has");
       } else if (kindOf(replica) == Kind.EMPTY) {
-        create(empty -> succeed(empty, tile.bornAt()));
+        ifNothingIsLost(tile.bornAt(), this::beginEmpty, this::fill);
+      } else {
+        fill();
+      }
+    }
+
+    /** Goes on if the rows as of a cut, and the buffer, hold all that the folder's files may. */
+    void ifNothingIsLost(long baseCut, Runnable then, Runnable otherwise) {
+      new BufferProof(context, fetches, proven -> (proven ? then : otherwise).run())
+          .start(replica, baseCut);
+    }
+
+    /** The buffer may have been trimmed since the attempt began. */
+    private void beginEmpty() {
+      if (kindOf(replica) == Kind.EMPTY) {
+        long bornAt = replica.tile.bornAt();
+        create(empty -> succeed(empty, bornAt));
+      } else {
+        fill();
+      }
+    }
+
+    private void fill() {
+      Tile tile = replica.tile;
+      if (replica.retired) {
+        fail("it was moved away");
       } else if ((tile.isPlanned() || replica.hasNoPeer())
           ? !tiles.reserve.allowsMore()
           : !room.isWorthAsking(replica)) {
@@ -212,7 +238,7 @@ final class Acquirer {
         new OnlyCopy(context, this).start();
       } else {
         pool = context.env().catchUp();
-        new TileCopy(context, this, pace, room).start();
+        new TileCopy(context, this, pace, room, copyCheck).start();
       }
     }
 
@@ -221,10 +247,12 @@ final class Acquirer {
       String folder = replica.folder();
       try {
         TileStore opened = stores.open(folder, this::reportDamage);
-        if (opened == null
-            && hadCheckpoint
-            && new StoredTile(context.env().disk(), folder).hasSegments()) {
-          throw new DamagedFileException(folder, "its manifest is missing");
+        if (opened == null && new StoredTile(context.env().disk(), folder).hasSegments()) {
+          if (hadCheckpoint) {
+            throw new DamagedFileException(folder, "its manifest is missing");
+          }
+          // A first checkpoint that was cut short looks the same.
+          context.loop().execute(() -> replica.damagedThrough = context.view().cut());
         }
         return opened;
       } catch (DamagedFileException damage) {
@@ -324,6 +352,7 @@ final class Acquirer {
       end();
       replica.releaseMapped();
       replica.damage = null;
+      replica.damagedThrough = 0;
       tiles.follow(replica, filled, cut, this::onDamage);
     }
 

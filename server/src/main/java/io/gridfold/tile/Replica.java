@@ -41,6 +41,9 @@ final class Replica {
   /** What was last found wrong with its files. */
   @Nullable DamagedFileException damage;
 
+  /** Files that no store can open may have rows up to this cut. It is 0 if there are none. */
+  long damagedThrough;
+
   /** The damaged store's checkpoint, if no peer has the tile. Mappings outlive deleted files. */
   @Nullable HeldCheckpoint mapped;
 

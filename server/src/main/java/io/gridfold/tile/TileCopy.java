@@ -16,7 +16,7 @@ import java.util.Set;
 
 /**
  * Copies a peer's checkpoint of a tile, file by file. What the folder held goes only once the copy
- * beside it is verified, unless the disk has no room for both.
+ * beside it is verified, or the peer's, if the disk has no room for both.
  *
  * <p>A copy is <em>outrun</em> once the buffer has lost rows that came after its checkpoint. The
  * leader then closes the tile. The copy goes on, and ends with the files that the peer has written
@@ -35,6 +35,7 @@ final class TileCopy {
   private final Acquirer.Attempt attempt;
   private final CopyPace pace;
   private final CopyRoom room;
+  private final CopyCheck check;
   private final Disk disk;
   private final String folder;
   private final StoredTile old;
@@ -47,11 +48,13 @@ final class TileCopy {
 
   private record DiskUse(long oldBytes, long freeBytes) {}
 
-  TileCopy(Context context, Acquirer.Attempt attempt, CopyPace pace, CopyRoom room) {
+  TileCopy(
+      Context context, Acquirer.Attempt attempt, CopyPace pace, CopyRoom room, CopyCheck check) {
     this.context = context;
     this.attempt = attempt;
     this.pace = pace;
     this.room = room;
+    this.check = check;
     disk = context.env().disk();
     folder = TileFolders.incoming(attempt.replica.tile.shape());
     old = new StoredTile(disk, attempt.replica.folder());
@@ -85,7 +88,10 @@ final class TileCopy {
             Peers.GiveUp.WHEN_SILENT,
             offer -> {
               if (offer != null && offer.cut() > 0 && offer.mapCut() <= context.view().cut()) {
-                take(new Source(node, offer));
+                attempt.ifNothingIsLost(
+                    offer.cut(),
+                    () -> take(new Source(node, offer)),
+                    () -> giveUp("its damaged files may hold readings that no other copy has"));
               } else if (isToppingUp() && tries < TRIES) {
                 context.loop().schedule(Acquirer.RETRY_NANOS, () -> ask(node, tries + 1));
               } else {
@@ -116,17 +122,24 @@ final class TileCopy {
             .sum();
     switch (room.claim(attempt.replica, bytes, use.oldBytes, use.freeBytes)) {
       case BESIDE_THE_OLD -> fetch(source);
-      // The old files are outdated or damaged, and a peer has just offered the tile. Their room
-      // may come back only after some seconds.
-      case IN_PLACE_OF_THE_OLD ->
-          attempt.onDisk(
-              () -> {
-                old.delete();
-                return true;
-              },
-              _ -> attempt.fail("its old files were deleted, to make room for a copy"));
+      case IN_PLACE_OF_THE_OLD -> check.verify(source.node(), attempt.replica.id(), this::makeRoom);
       case NOT -> giveUp("the disk has no room for its " + bytes + " bytes");
     }
+  }
+
+  /** The old files may have the only sound copy of what is damaged at the source. */
+  private void makeRoom(boolean sourceIsSound) {
+    if (!sourceIsSound) {
+      giveUp("its old files stay until a peer has verified its copy");
+      return;
+    }
+    // Their room may come back only after some seconds.
+    attempt.onDisk(
+        () -> {
+          old.delete();
+          return true;
+        },
+        _ -> attempt.fail("its old files were deleted, to make room for a copy"));
   }
 
   private void finish(Source source) {

@@ -72,14 +72,15 @@ public final class Tiles {
       MergeWorker worker,
       WriteMemory memory,
       DiskReserve reserve,
-      RowSource rowSource) {
+      RowSource rowSource,
+      CopyCheck copyCheck) {
     this.context = context;
     this.stores = stores;
     this.reserve = reserve;
 
     puller = new Puller(context, this, worker);
     checkpointer = new Checkpointer(context, this, stores);
-    acquirer = new Acquirer(context, this, stores, rowSource);
+    acquirer = new Acquirer(context, this, stores, rowSource, copyCheck);
     scrubber = new Scrubber(context, this);
     loads = new LoadReports(context, this, scrubber);
     inbox = new SliceInbox(context, this, puller, memory);
@@ -342,6 +343,7 @@ public final class Tiles {
         replica.hasNoPeer() ? "has no other replica" : "will be copied from another replica");
     damageCounter.accept(1);
     replica.damage = damage;
+    replica.damagedThrough = context.view().cut();
   }
 
   /**
