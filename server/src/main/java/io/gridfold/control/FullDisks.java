@@ -86,6 +86,10 @@ final class FullDisks {
   /** None if enough nodes have room, since {@link Prefixes} then opens the streams on those. */
   private List<NodeId> neededForStreams(Placement placement) {
     var fit = draft.map.nodes().stream().filter(placement::isFit).map(NodeInfo::id).toList();
+    if (draft.map.shareAZone(fit, heartbeats.stayingWithRoom())) {
+      // The only other zone with room is down, and each write would wait for it.
+      return List.copyOf(full);
+    }
     if (fit.size() >= Voters.majority(Placement.copies(draft.map)) && draft.map.isSpread(fit)) {
       return List.of();
     }

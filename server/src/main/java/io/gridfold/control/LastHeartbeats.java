@@ -29,6 +29,8 @@ final class LastHeartbeats {
     long heardAtNanos;
     long wholeAtNanos;
     long loadsAtNanos;
+    long asideAtNanos;
+    List<String> asideWarnings = List.of();
     Set<Integer> lacking = Set.of();
     Set<Integer> behind = Set.of();
     Set<Integer> verified = Set.of();
@@ -104,6 +106,24 @@ final class LastHeartbeats {
     return true;
   }
 
+  /** Takes the warnings of a node that stands aside, which are no sign of life. */
+  void takeAside(NodeId node, List<String> warnings) {
+    known(node).asideWarnings = warnings;
+    known(node).asideAtNanos = watchedNanos;
+  }
+
+  /** What a running node has lately had to warn of. */
+  List<String> warnings(NodeId node) {
+    if (nodes.get(node) instanceof Known known
+        && known.asideAtNanos > known.heardAtNanos
+        && watchedNanos - known.asideAtNanos < context.tuning().downNanos()) {
+      return known.asideWarnings;
+    }
+    return context.map().isUp(node) && last(node) instanceof Heartbeat beat
+        ? beat.warnings()
+        : List.of();
+  }
+
   /** Sends what the heartbeats and the policies have left to ask. */
   void ask() {
     toVerify.forEach(
@@ -146,6 +166,21 @@ final class LastHeartbeats {
 
   boolean isFull(NodeId node) {
     return freeBytes(node) < context.tuning().reserveBytes();
+  }
+
+  /** The nodes that can store new readings, or could if they were up. */
+  List<NodeId> stayingWithRoom() {
+    return context.map().nodes().stream()
+        .filter(node -> !node.isLeaving() && !isFull(node.id()))
+        .map(NodeInfo::id)
+        .toList();
+  }
+
+  /** Whether copies on these of a tile's replicas lie in one zone, though another is not full. */
+  boolean needAnotherZone(List<NodeId> some, Tile tile) {
+    return context
+        .map()
+        .shareAZone(some, tile.replicas().stream().filter(node -> !isFull(node)).toList());
   }
 
   /** Whether the node has lacked some of the buffer or the ledger for longer than a sync takes. */

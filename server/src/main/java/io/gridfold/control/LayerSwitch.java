@@ -95,7 +95,9 @@ final class LayerSwitch implements Policy {
 
   private boolean hasMajority(Tile tile, Predicate<NodeId> test) {
     List<NodeId> passing = tile.replicas().stream().filter(test).toList();
-    return context.map().isMajority(passing, tile.replicas()) && context.map().isSpread(passing);
+    return context.map().isMajority(passing, tile.replicas())
+        && context.map().isSpread(passing)
+        && !heartbeats.needAnotherZone(passing, tile);
   }
 
   private void takeOver(Draft draft, List<Tile> planned) {

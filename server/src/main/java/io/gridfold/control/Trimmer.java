@@ -157,10 +157,9 @@ final class Trimmer implements Policy {
             .filter(node -> heartbeats.holds(node, tile))
             .sorted(Comparator.comparingLong(node -> -durableThrough(node, tile)))
             .toList();
-    var roomy = held.stream().filter(node -> !heartbeats.isFull(node)).toList();
     for (int best = Math.min(2, tile.replicas().size()); best <= held.size(); best++) {
       if (context.map().isSpread(held.subList(0, best))
-          && !context.map().shareAZone(held.subList(0, best), roomy)) {
+          && !heartbeats.needAnotherZone(held.subList(0, best), tile)) {
         return Math.min(through, durableThrough(held.get(best - 1), tile));
       }
     }

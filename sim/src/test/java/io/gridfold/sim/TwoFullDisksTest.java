@@ -21,9 +21,11 @@ import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +120,67 @@ class TwoFullDisksTest {
     scene.feed(gateway, 15 * SECONDS);
     assertTrue(scene.status().tiles().getFirst().healthy().contains(lagging.name()));
     scene.nodes().getFirst().host().disk().makeRoom();
+    scene.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abcc", "abccc"})
+  void norIsAWriteAcknowledgedWhileOneZoneIsFullAndAnotherDown(String zones) {
+    Settings settings =
+        SETTINGS.with("giveUpNanos", 60 * SECONDS).with("dropVoterNanos", 60 * SECONDS);
+    int count = zones.length();
+    scene =
+        new Scene(
+            Rig.start(new World(1), settings, count, count, machine -> zoneOf(zones, machine)));
+    Member gateway = scene.nodes().getLast();
+    scene.nodes().getFirst().host().disk().fill(RESERVE_BYTES / 2);
+    scene.feed(gateway, 5 * SECONDS);
+    assertTakesWrites(gateway);
+    Member down = scene.nodes().get(1);
+    scene.rig.cluster().holdDown(down);
+    down.host().crash();
+    var outcomes = new ArrayList<Boolean>();
+    for (int i = 0; i < 300; i++) {
+      scene
+          .rig
+          .client()
+          .write(gateway, scene.dataset.newBatch(scene.newReadings(1)), outcomes::add);
+      scene.world.runFor(20 * MILLIS);
+    }
+    assertFalse(outcomes.contains(true));
+    assertTrue(scene.rig.health().warns("Writes are refused: the disk"));
+    scene.rig.cluster().release(down);
+    scene.world.runFor(10 * SECONDS);
+    assertTakesWrites(gateway);
+  }
+
+  /**
+   * The tile lies in two zones, and its only replica in one of them stops. The streams go round it.
+   */
+  @Test
+  void norIsItTrimmedWhileTheOtherZonesReplicaIsDown() {
+    Settings settings = SETTINGS.with("bufferBytes", 1L << 14).with("giveUpNanos", 600 * SECONDS);
+    scene = new Scene(Rig.start(new World(1), settings, 5, 5, machine -> zoneOf("abcbc", machine)));
+    Member gateway = scene.nodes().getFirst();
+    gateway.host().disk().fill(RESERVE_BYTES / 2);
+    scene.feed(gateway, 10 * SECONDS);
+    List<List<Member>> byZone =
+        scene.replicas().stream()
+            .collect(Collectors.groupingBy(node -> zoneOf("abcbc", node.machine())))
+            .values()
+            .stream()
+            .sorted(Comparator.comparingInt(List::size))
+            .toList();
+    assertEquals(List.of(1, 2), byZone.stream().map(List::size).toList());
+    Member down = byZone.getFirst().getFirst();
+    scene.rig.cluster().holdDown(down);
+    down.host().crash();
+    scene.feed(gateway, 15 * SECONDS);
+    // It can catch up only from the buffer.
+    scene.swallow((_, message) -> message instanceof TileMessage.FileBytes);
+    scene.rig.cluster().release(down);
+    assertTrue(scene.world.runUntil(down::isReady, 30 * SECONDS), "only one zone has the rows");
+    gateway.host().disk().makeRoom();
     scene.finish();
   }
 
