@@ -8,4 +8,4 @@
 
 **Fix.** The pause is at most a fifth of that time.
 
-**Test.** `known-issues/may-stop-refuses-with-a-long-down.py` showed it, and now holds. It needs a quiet machine, so CI does not run it. A simulated test passed even without the fix, and was not kept.
+**Tests.** `MayStopTest.aHealthyClusterSaysYesHoweverLongANodeTakesToCountAsDown` fails with the old pause, by getting no verdict in time. `known-issues/may-stop-refuses-with-a-long-down.py` first showed it, and needs a quiet machine.

@@ -1,30 +1,35 @@
 package io.gridfold.control;
 
-import io.gridfold.control.ControlMessage.AskBeat;
-import io.gridfold.control.ControlMessage.TellBeat;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Losses;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
-import io.gridfold.peer.Peers;
 import io.gridfold.tile.Tiles;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a started node unready while a tile that it has yet to check or mend runs on only one other
- * machine. A script that took it for whole would go on to that machine, which may have the last
- * sound copy. The node serves meanwhile. It waits only while such a fellow can take its clients, so
- * of two that are both checking, the one that started first is ready. Owned by the main loop.
+ * Keeps a started node unready while another machine may have the last sound copy of what this one
+ * should hold. A script that took it for whole would go on to empty that machine. The node serves
+ * meanwhile. Owned by the main loop.
  */
 public final class FirstCheck {
+  private record Answer(long incarnation, Set<Integer> lacking, boolean checked) {}
+
   private final Context context;
   private final Tiles tiles;
-  private final Map<NodeId, Heartbeat> answers = new HashMap<>();
-  private Set<NodeId> fellows = Set.of();
+  private final Map<NodeId, Answer> answers = new HashMap<>();
+
+  /** The other replicas of the tiles that it has yet to check, and that no two of those hold. */
+  private final Set<NodeId> fellows = new TreeSet<>();
+
+  private boolean passed;
 
   public FirstCheck(Context context, Tiles tiles) {
     this.context = context;
@@ -34,52 +39,74 @@ public final class FirstCheck {
   /** Looks again and again, until every replica has been sound once. */
   public void start() {
     List<Tile> unchecked = tiles.unchecked();
-    fellows = lastOtherHolders(unchecked);
-    answers.keySet().retainAll(fellows);
-    fellows.forEach(this::ask);
+    fellows.clear();
+    unchecked.stream().filter(this::isThin).map(Tile::replicas).forEach(fellows::addAll);
+    fellows.remove(context.self());
+    fellows.stream().filter(context.map()::isUp).forEach(this::ask);
     if (!unchecked.isEmpty()) {
-      context.loop().schedule(Reach.latelyNanos(context) / 2, this::start);
+      context
+          .loop()
+          .schedule(Math.min(Reach.latelyNanos(context), Beats.ANSWER_NANOS) / 2, this::start);
     }
   }
 
   public boolean holdsBack() {
-    var caughtUp = answers.values().stream().filter(Heartbeat::ready).toList();
-    return answers.isEmpty()
-        ? !fellows.isEmpty()
-        : !caughtUp.isEmpty() && caughtUp.stream().noneMatch(this::mayWaitForThisNode);
+    return obstacle() != null;
   }
 
-  private boolean mayWaitForThisNode(Heartbeat fellow) {
-    int order = Long.compare(fellow.incarnation(), context.view().incarnation());
-    return (fellow.holdings().unchecked() > 0 || !fellow.holdings().lacking().isEmpty())
-        && (order != 0 ? order : fellow.node().compareTo(context.self())) > 0;
+  /** Null if there is none. Ask only when the node is ready in every other way. */
+  public @Nullable String obstacle() {
+    // One that has clients leaves them only to a node that can take them.
+    if (passed ? fellows.stream().anyMatch(this::hasChecked) : !fellows.isEmpty()) {
+      return "this node serves, but is still checking files of which no two other machines have a copy";
+    }
+    if (!passed && awaitsWhatItLost()) {
+      return "this node serves, but has lost readings that only a node which is down may have;"
+          + " start that one on its folder, or accept the loss";
+    }
+    passed = true;
+    return null;
   }
 
-  private Set<NodeId> lastOtherHolders(List<Tile> unchecked) {
+  private boolean awaitsWhatItLost() {
+    var losses = new Losses(context.view());
+    return losses.mayHaveHeld(context.self()) && !losses.absentNodes().isEmpty();
+  }
+
+  private boolean isThin(Tile tile) {
     ClusterMap map = context.map();
-    var holders = new TreeSet<NodeId>();
-    unchecked.stream()
-        .filter(tile -> !map.gaps().lacksReadings(tile.id()))
-        .map(Tile::replicas)
-        .distinct()
-        .map(all -> NodeLists.without(all, context.self()).stream().filter(map::isUp).toList())
-        .filter(others -> others.size() < 2 || !map.isSpread(others))
-        .forEach(holders::addAll);
-    return holders;
+    List<NodeId> holders =
+        tile.replicas().stream()
+            .filter(
+                node -> answerOf(node) instanceof Answer said && !said.lacking.contains(tile.id()))
+            .toList();
+    return !map.gaps().lacksReadings(tile.id()) && (holders.size() < 2 || !map.isSpread(holders));
+  }
+
+  private boolean hasChecked(NodeId fellow) {
+    return answerOf(fellow) instanceof Answer said && said.checked;
+  }
+
+  /** What the node's running process has last said. */
+  private @Nullable Answer answerOf(NodeId node) {
+    return answers.get(node) instanceof Answer said
+            && context.map().node(node) instanceof NodeInfo info
+            && info.isUp()
+            && info.incarnation() == said.incarnation
+        ? said
+        : null;
   }
 
   private void ask(NodeId fellow) {
-    context
-        .peers()
-        .call(
+    new Beats(context)
+        .ask(
             fellow,
-            AskBeat::new,
-            TellBeat.class,
-            StopCheck.ANSWER_NANOS,
-            Peers.GiveUp.AT_TIMEOUT,
-            answer -> {
-              if (answer != null && fellows.contains(fellow)) {
-                answers.put(fellow, answer.beat());
+            beat -> {
+              if (beat != null) {
+                Set<Integer> lacking = Set.copyOf(beat.holdings().lacking());
+                boolean checked =
+                    beat.ready() && lacking.isEmpty() && beat.holdings().unchecked() == 0;
+                answers.put(fellow, new Answer(beat.incarnation(), lacking, checked));
               }
             });
   }

@@ -153,6 +153,10 @@ public final class Heart {
     isolation.advance(periodNanos(context));
     if (to != null && !isSilent()) {
       context.send(to, new Heartbeats(List.of(beat), relayed));
+    } else if (aside
+        && context.map().has(Feature.ASIDE_WARNINGS)
+        && context.view().leader() instanceof NodeId leader) {
+      context.send(leader, new ControlMessage.Aside(beat.warnings()));
     }
     context.loop().scheduleNext(periodNanos(context), this::beat);
   }

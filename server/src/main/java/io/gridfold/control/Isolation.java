@@ -1,14 +1,11 @@
 package io.gridfold.control;
 
-import io.gridfold.control.ControlMessage.AskBeat;
-import io.gridfold.control.ControlMessage.TellBeat;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Voters;
 import io.gridfold.peer.PeerMessage.Ping;
-import io.gridfold.peer.Peers;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -89,28 +86,26 @@ final class Isolation {
     }
     spareNanos += nanos;
     for (NodeId voter : otherVoters()) {
-      context
-          .peers()
-          .call(
+      new Beats(context)
+          .ask(
               voter,
-              AskBeat::new,
-              TellBeat.class,
-              StopCheck.ANSWER_NANOS,
-              Peers.GiveUp.AT_TIMEOUT,
               answer -> {
-                if (answer != null && answer.beat().warnings().contains(hungWarning(voter))) {
+                if (answer != null && answer.warnings().contains(hungWarning(voter))) {
                   spareNanos = 0;
                 }
               });
     }
   }
 
-  /** Whether the other voters are up, and three other machines can take this node's place. */
+  /**
+   * Whether the other voters are up, and three other machines can take this node's place. A drain
+   * is paused if its node is needed for that.
+   */
   private boolean canBeSpared() {
     ClusterMap map = context.map();
     return otherVoters().stream().allMatch(map::isUp)
         && map.nodes().stream()
-                .filter(node -> node.takesWork() && !node.id().equals(context.self()))
+                .filter(node -> node.isUp() && !node.id().equals(context.self()))
                 .map(NodeInfo::machine)
                 .distinct()
                 .count()

@@ -61,9 +61,7 @@ final class StatusBuilder {
 
   private Stream<String> nodesWarnings() {
     return map.nodes().stream()
-        .filter(node -> node.health() == NodeInfo.Health.UP)
-        .map(node -> heartbeats.last(node.id()))
-        .flatMap(beat -> beat == null ? Stream.empty() : beat.warnings().stream())
+        .flatMap(node -> heartbeats.warnings(node.id()).stream())
         .distinct()
         .sorted();
   }

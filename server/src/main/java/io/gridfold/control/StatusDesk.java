@@ -2,9 +2,13 @@ package io.gridfold.control;
 
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.LostReadings;
+import io.gridfold.control.ControlMessage.Aside;
 import io.gridfold.control.ControlMessage.AskStatus;
+import io.gridfold.control.ControlMessage.AskTurn;
 import io.gridfold.control.ControlMessage.TellReach;
 import io.gridfold.control.ControlMessage.TellStatus;
+import io.gridfold.control.ControlMessage.TellTurn;
+import io.gridfold.control.ControlMessage.TurnGiven;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
@@ -23,10 +27,12 @@ public final class StatusDesk {
   private final Context context;
   private final Sequencer sequencer;
   private final List<StopCheck> stopChecks = new ArrayList<>();
+  private final StopTurns turns;
 
   public StatusDesk(Context context, Sequencer sequencer) {
     this.context = context;
     this.sequencer = sequencer;
+    turns = new StopTurns(context);
   }
 
   /** Gives the leader's account of the cluster, or failing that, this node's map and warnings. */
@@ -56,6 +62,35 @@ public final class StatusDesk {
   public void onTellReach(NodeId from, TellReach tell) {
     stopChecks.forEach(check -> check.onTellReach(from, tell));
     sequencer.onTellReach(from, tell);
+  }
+
+  /** A leader that has been replaced may not know it, so a turn needs a fresh cut. */
+  public void onAskTurn(NodeId from, AskTurn ask) {
+    context.freshness().fresh(_ -> tellTurn(from, ask));
+  }
+
+  private void tellTurn(NodeId to, AskTurn ask) {
+    if (!context.self().equals(context.view().leader())) {
+      return;
+    }
+    NodeId next = turns.ask(ask.node());
+    if (next.equals(ask.node())) {
+      var given = new TurnGiven(next, ask.incarnation());
+      onTurnGiven(given);
+      NodeLists.without(context.map().header().voters().current(), context.self())
+          .forEach(voter -> context.send(voter, given));
+    }
+    context.send(to, new TellTurn(ask.call(), next));
+  }
+
+  public void onTurnGiven(TurnGiven given) {
+    turns.give(given.node(), given.incarnation());
+  }
+
+  public void onAside(NodeId from, Aside aside) {
+    if (sequencer.controller() instanceof Controller leading) {
+      leading.heartbeats.takeAside(from, aside.warnings());
+    }
   }
 
   public void describeLoss(CompletableFuture<LostReadings> done) {

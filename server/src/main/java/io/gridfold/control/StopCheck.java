@@ -1,14 +1,16 @@
 package io.gridfold.control;
 
+import io.gridfold.api.CertificateWarnings;
 import io.gridfold.api.Refusal;
-import io.gridfold.control.ControlMessage.AskBeat;
 import io.gridfold.control.ControlMessage.AskReach;
-import io.gridfold.control.ControlMessage.TellBeat;
+import io.gridfold.control.ControlMessage.AskTurn;
 import io.gridfold.control.ControlMessage.TellReach;
+import io.gridfold.control.ControlMessage.TellTurn;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Voters;
 import io.gridfold.peer.Peers;
@@ -29,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * the main loop.
  */
 final class StopCheck {
-  static final long ANSWER_NANOS = 2 * Tuning.SECONDS;
   private static final int NAMED_NODES = 10;
 
   private final Context context;
@@ -71,17 +72,7 @@ final class StopCheck {
     }
     var asked = others().stream().filter(NodeInfo::isUp).toList();
     awaited = asked.size();
-    for (NodeInfo node : asked) {
-      context
-          .peers()
-          .call(
-              node.id(),
-              AskBeat::new,
-              TellBeat.class,
-              ANSWER_NANOS,
-              Peers.GiveUp.AT_TIMEOUT,
-              this::onAnswer);
-    }
+    asked.forEach(node -> new Beats(context).ask(node.id(), this::onAnswer));
     probe(asked.stream().map(NodeInfo::id).toList());
   }
 
@@ -91,14 +82,50 @@ final class StopCheck {
     if (awaited == 0
         && (unsure.isEmpty()
             || ledgersObstacle() != null
-            || context.nowNanos() - startedAtNanos > ANSWER_NANOS)) {
-      context.freshness().fresh(_ -> done.complete(obstacles()));
+            || context.nowNanos() - startedAtNanos > Beats.ANSWER_NANOS)) {
+      context.freshness().fresh(_ -> judge());
       return;
     }
     var ask = new AskReach(context.map().header().voters().current(), context.nowNanos());
     unsure.forEach(node -> context.send(node, ask));
-    long pauseNanos = Math.min(Reach.latelyNanos(context), ANSWER_NANOS) / 5;
+    long pauseNanos = Math.min(Reach.latelyNanos(context), Beats.ANSWER_NANOS) / 5;
     context.loop().schedule(pauseNanos, () -> probe(asked));
+  }
+
+  /** A node that has been given a yes may be about to stop, though it still answers. */
+  private void judge() {
+    List<String> obstacles = obstacles();
+    if (obstacles.isEmpty()
+        && context.map().has(Feature.STOP_TURNS)
+        && context.map().node(leaver) instanceof NodeInfo info
+        && info.isUp()
+        && context.view().leader() instanceof NodeId leader) {
+      context
+          .peers()
+          .call(
+              leader,
+              call -> new AskTurn(call, leaver, info.incarnation()),
+              TellTurn.class,
+              Tuning.SECONDS,
+              Peers.GiveUp.AT_TIMEOUT,
+              this::onTurn);
+    } else {
+      done.complete(obstacles);
+    }
+  }
+
+  private void onTurn(@Nullable TellTurn turn) {
+    if (turn == null) {
+      done.complete(List.of("The ledger's leader does not answer."));
+    } else if (turn.node().equals(leaver)) {
+      // The last turn may have ended with a restart since the others answered.
+      context.freshness().fresh(_ -> done.complete(obstacles()));
+    } else {
+      done.complete(
+          List.of(
+              "It is the turn of node %s, which has %d seconds to stop after each yes."
+                  .formatted(turn.node(), StopTurns.TURN_SECONDS)));
+    }
   }
 
   void onTellReach(NodeId node, TellReach tell) {
@@ -121,9 +148,9 @@ final class StopCheck {
         >= Voters.majority(voters.size());
   }
 
-  private void onAnswer(@Nullable TellBeat answer) {
+  private void onAnswer(@Nullable Heartbeat answer) {
     if (answer != null) {
-      heartbeats.take(answer.beat());
+      heartbeats.take(answer);
     }
     awaited--;
   }
@@ -202,6 +229,9 @@ final class StopCheck {
     }
     if (beat.warnings().contains(Isolation.hungWarning(node))) {
       return "has a disk that stands still";
+    }
+    if (!CertificateWarnings.nodesIn(beat.warnings()).isEmpty()) {
+      return "has a certificate that is not valid, so a node that restarts could not reach it";
     }
     if (!beat.ready() || !beat.whole()) {
       return "is catching up";

@@ -33,16 +33,31 @@ public record Losses(LedgerView view) {
 
   /** The nodes that are not up, and hold those tiles or may have a missing chunk. */
   public List<NodeInfo> absentNodes() {
-    Stream<NodeId> ofChunks =
-        gaps().missing().stream()
-            .flatMap(run -> Stream.ofNullable(view.map().stream(run.stream())))
-            .flatMap(stream -> stream.replicas().stream());
-    return Stream.concat(ofChunks, tiles().stream().flatMap(tile -> tile.holders().stream()))
+    return holders()
         .distinct()
         .sorted()
         .flatMap(node -> Stream.ofNullable(view.map().node(node)))
         .filter(node -> !node.isUp())
         .toList();
+  }
+
+  private Stream<NodeId> holders() {
+    Stream<NodeId> ofChunks =
+        gaps().missing().stream()
+            .flatMap(run -> Stream.ofNullable(view.map().stream(run.stream())))
+            .flatMap(stream -> stream.replicas().stream());
+    return Stream.concat(ofChunks, tiles().stream().flatMap(tile -> tile.holders().stream()));
+  }
+
+  /**
+   * Whether a node has started without a part of its last folder, which may have had readings that
+   * are now lost.
+   */
+  public boolean mayHaveHeld(NodeId node) {
+    return view.map().node(node) instanceof NodeInfo info
+        && info.missesAPart()
+        && !tiles().isEmpty()
+        && holders().anyMatch(node::equals);
   }
 
   /** Why the loss with this id cannot be accepted, or null if it can. */
@@ -130,15 +145,23 @@ public record Losses(LedgerView view) {
                 + (keepsBufferedWrites(tiles.getFirst())
                     ? ", except those that the intake buffer still has."
                     : ".")
-            : "%s readings %s, that were acknowledged between %s and %s (cuts %d to %d)."
+            : "%s readings %s, that were acknowledged %s (cuts %d to %d)."
                 .formatted(
                     writes.firstMs() == 0 ? "Some" : "Up to " + writes.readings(),
                     where,
-                    Instant.ofEpochMilli(writes.firstMs()),
-                    Instant.ofEpochMilli(writes.lastMs()),
+                    when(writes),
                     writes.firstCut(),
                     writes.lastCut());
     return new LostReadings.Part(dataset, box.degrees(), box.fromMillis(), toMillis, writes, text);
+  }
+
+  private static String when(LostReadings.Writes writes) {
+    Instant last = Instant.ofEpochMilli(writes.lastMs());
+    if (writes.firstMs() != 0) {
+      return "between " + Instant.ofEpochMilli(writes.firstMs()) + " and " + last;
+    }
+    return "before the upgrade, by a release that recorded no times"
+        + (writes.lastMs() == 0 ? "" : ", or after it until " + last);
   }
 
   private TileHold holdOf(Tile tile) {

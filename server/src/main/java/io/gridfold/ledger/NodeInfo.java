@@ -75,6 +75,13 @@ public record NodeInfo(
     return health == Health.UP;
   }
 
+  /**
+   * Whether its start has kept an earlier one's stamp, because some part of its folder lacked that.
+   */
+  public boolean missesAPart() {
+    return stamp != 0 && stamp != bootNonce && stamp != ~bootNonce;
+  }
+
   /** Whether it may be given more to hold. */
   public boolean takesWork() {
     return isUp() && !draining;

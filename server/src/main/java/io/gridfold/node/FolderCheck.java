@@ -12,6 +12,7 @@ import io.gridfold.intake.LogFile;
 import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.ChainBase;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Losses;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.node.FolderPart.Note;
 import io.gridfold.store.Origin;
@@ -58,7 +59,8 @@ final class FolderCheck {
   /**
    * The stamp to register with, after the registration that the view now shows. The new one vouches
    * for every part, so it is used only if all have the previous one. Otherwise the previous one
-   * stays: a crash then changes no verdict, and a part that was merely not mounted still fits.
+   * stays: a crash then changes no verdict, and a part that was merely not mounted still fits. It
+   * also stays over further starts, for as long as that part may have lost readings.
    */
   long stampToRegister() {
     long own = context.view().bootNonce();
@@ -71,7 +73,9 @@ final class FolderCheck {
     }
     boolean whole =
         Stream.of(FolderPart.values()).allMatch(part -> found.stamps().fits(part, last.stamp()));
-    return whole && found.stamped() ? own : last.stamp();
+    return whole && found.stamped() && !new Losses(context.view()).mayHaveHeld(context.self())
+        ? own
+        : last.stamp();
   }
 
   /**

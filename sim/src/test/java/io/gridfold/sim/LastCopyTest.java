@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Export;
 import io.gridfold.api.LostReadings;
 import io.gridfold.api.Service;
+import io.gridfold.control.ControlMessage;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.Losses;
@@ -78,6 +79,159 @@ final class LastCopyTest {
 
     accept();
     scene.rig.health().await();
+  }
+
+  /** The third has an older copy of the tile, or the buffer still has the tile's first write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theyAlsoStayBeforeTheLossIsNamed(boolean young) {
+    startThree(Scene.oneTile().with("downNanos", 10 * SECONDS));
+    String name = young ? "young" : "d";
+    call(node -> node.declare(name, Tags.NONE));
+    addTwo();
+    scene.awaitTrim();
+    stop(third);
+    var batch = scene.rig.history().dataset(name).newBatch(scene.newReadings(7));
+    scene.rig.insist("a write", outcome -> scene.rig.client().write(first, batch, outcome));
+    scene.world.runFor(2 * SECONDS);
+    stop(first);
+    stop(second);
+    List<String> removed = damageTileAndBuffer();
+    // The leader hears late of what the two lack.
+    scene.swallow((_, message) ->
+        message instanceof ControlMessage.Heartbeats all
+            && all.beats().stream().anyMatch(beat -> !beat.lackedChunks().isEmpty()));
+    scene.rig.cluster().release(third);
+    scene.rig.cluster().release(first);
+    scene.world.runFor(5 * SECONDS);
+    scene.swallow((_, _) -> false);
+    scene.world.runFor(30 * SECONDS);
+    assertEquals(List.of(), removed);
+    accept();
+  }
+
+  @Test
+  void aLoneNodeStopsWithoutDeletingThem() {
+    scene = new Scene(1, Scene.oneTile(), 1);
+    first = scene.nodes().getFirst();
+    scene.write(first, scene.newReadings(7));
+    SimDisk disk = first.host().disk();
+    // The buffer is not trimmed, since the leader does not hear of the checkpoint.
+    scene.swallow((_, message) -> message instanceof ControlMessage.Heartbeats);
+    scene.world.runFor(2 * SECONDS);
+    first.host().crash();
+    List<String> removed = damageTileAndBuffer();
+    var stops = new ArrayList<String>();
+    disk.allowStops(stops::add);
+    scene.world.runFor(10 * SECONDS);
+    assertFalse(stops.isEmpty());
+    assertEquals(List.of(), removed);
+  }
+
+  /** Gives a list of the newest tile's files that are deleted from now on. */
+  private List<String> damageTileAndBuffer() {
+    SimDisk disk = first.host().disk();
+    disk.paths().stream().filter(path -> path.matches("intake/.*log")).forEach(disk::loseFile);
+    String manifest =
+        disk.paths().stream()
+            .filter(path -> path.endsWith("/manifest"))
+            .sorted()
+            .toList()
+            .getLast();
+    disk.flipBit(manifest);
+    return watchRemovals(disk, manifest.replace("manifest", ".*(segment|slab|head)"));
+  }
+
+  private static List<String> watchRemovals(SimDisk disk, String pattern) {
+    List<String> files = disk.paths().stream().filter(path -> path.matches(pattern)).toList();
+    assertFalse(files.isEmpty());
+    var removed = new ArrayList<String>();
+    disk.onRemoval(
+        path -> files.stream().filter(file -> file.startsWith(path)).forEach(removed::add));
+    return removed;
+  }
+
+  @Test
+  void outdatedFilesMakeNoRoomForACopyThatIsDamaged() {
+    Settings settings =
+        Scene.oneTile().with("scrubNanos", 36_000 * SECONDS).with("copyBytesPerSecond", 1L << 12);
+    scene = new Scene(1, settings, 3);
+    first = scene.nodes().get(0);
+    second = scene.nodes().get(1);
+    third = scene.nodes().get(2);
+    for (int i = 0; i < 40; i++) {
+      scene.write(first, scene.newReadings(100));
+    }
+    scene.awaitTrim();
+    stop(third);
+    scene.write(first, scene.newReadings(7));
+    scene.awaitTrim();
+    scene.world.runFor(5 * SECONDS);
+    String segments = "tiles/.*(segment|slab)";
+    for (Member source : List.of(first, second)) {
+      SimDisk disk = source.host().disk();
+      disk.flipBit(disk.paths().stream().filter(path -> path.matches(segments)).toList().getLast());
+    }
+    SimDisk disk = third.host().disk();
+    disk.paths().stream()
+        .filter(path -> path.matches("intake/(spare.*|.*log)"))
+        .forEach(disk::loseFile);
+    long bytes =
+        disk.paths().stream()
+            .filter(path -> path.matches(segments))
+            .mapToLong(disk::sizeBytes)
+            .sum();
+    disk.fill(settings.tuning().reserveBytes() + bytes / 2);
+    List<String> removed = watchRemovals(disk, segments);
+    scene.rig.cluster().release(third);
+    scene.world.runFor(60 * SECONDS);
+    assertEquals(List.of(), removed);
+  }
+
+  @Test
+  void anEmptiedNodeIsUnreadyWhileTheOnlyDiskWithItsWriteIsDown() {
+    emptyOneOfTwoThatHaveAWrite();
+    for (int starts = 0; starts < 2; starts++) {
+      assertFalse(scene.world.runUntil(first::isReady, 30 * SECONDS), "it is ready");
+      assertTrue(third.isReady());
+      first.host().crash();
+    }
+    scene.finish();
+  }
+
+  @Test
+  void itIsReadyOnceTheLossIsAccepted() {
+    emptyOneOfTwoThatHaveAWrite();
+    scene.world.runFor(30 * SECONDS);
+    accept();
+    assertTrue(first.isReady());
+  }
+
+  /** Its notes are too old to vouch for its buffer, so only its stamp can. */
+  @Test
+  void itsFolderBringsTheWriteBackAfterSeveralStartsWithoutIt() {
+    SimDisk.Image folder = emptyOneOfTwoThatHaveAWrite();
+    for (int starts = 0; starts < 3; starts++) {
+      scene.world.runFor(10 * SECONDS);
+      first.host().reboot();
+    }
+    SimDisk disk = first.host().disk();
+    disk.rollBack(folder);
+    disk.paths().stream().filter(path -> path.startsWith("intake/chain")).forEach(disk::loseFile);
+    second.host().disk().wipe();
+    scene.world.runFor(10 * SECONDS);
+    scene.finish();
+  }
+
+  private SimDisk.Image emptyOneOfTwoThatHaveAWrite() {
+    startFive(Scene.oneTile().with("checkpointNanos", 60 * SECONDS));
+    stop(third);
+    scene.write(first, scene.newReadings(7));
+    swapTwoForTheThird();
+    SimDisk.Image folder = first.host().disk().snapshot();
+    first.host().disk().wipe();
+    scene.rig.cluster().release(first);
+    return folder;
   }
 
   @Test
@@ -240,6 +394,11 @@ final class LastCopyTest {
 
   /** The first three hold the tile and the streams. */
   private void startFive(Settings settings) {
+    startThree(settings);
+    addTwo();
+  }
+
+  private void startThree(Settings settings) {
     scene = new Scene(1, settings.with("giveUpNanos", 15 * SECONDS), 3);
     first = scene.nodes().get(0);
     second = scene.nodes().get(1);
@@ -260,6 +419,9 @@ final class LastCopyTest {
                 }
               }
             });
+  }
+
+  private void addTwo() {
     scene.rig.cluster().join("m3", List.of(first.host().id(), third.host().id()));
     scene.rig.cluster().join("m4", List.of(first.host().id(), third.host().id()));
     scene.rig.health().await();

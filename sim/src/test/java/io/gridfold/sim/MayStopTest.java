@@ -2,13 +2,17 @@ package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.CertificateWarnings;
 import io.gridfold.api.Refusal;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.SimDisk;
+import io.gridfold.tile.TileMessage;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -126,6 +130,19 @@ class MayStopTest {
     awaitLeave(asked, members.getFirst());
   }
 
+  @Test
+  void norWhileAnothersCertificateHasEnded() {
+    scene = new Scene(1, Scene.oneTile(), 3);
+    Member asked = scene.nodes().getFirst();
+    Member ended = scene.nodes().getLast();
+    ended.prepareWith(
+        node -> node.setWarnings(List.of(CertificateWarnings.ended(ended.name(), Instant.EPOCH))));
+    ended.host().crash();
+    scene.world.runFor(10 * SECONDS);
+    assertSays(ended.name() + " has a certificate", asked, asked);
+    awaitLeave(asked, ended);
+  }
+
   /** The third machine is gone for good, and the script goes by readiness alone. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -147,18 +164,57 @@ class MayStopTest {
   }
 
   @Test
-  @ExpectedToFail("no sound copy is left")
   void whenOneOfARestartedPairIsReadyTheOthersDiskMayGo() {
     emptyTheLaterStartOfAPair(1, false);
   }
 
   /** Both are ready only for a moment, and only on some seeds. */
   @Test
-  @ExpectedToFail("no sound copy is left")
   void orWhenBothAreThoughTheDamagedOneStartedFirst() {
     for (int seed = 1; seed <= 30; seed++) {
       emptyTheLaterStartOfAPair(seed, true);
     }
+  }
+
+  /** The third is up, but has an empty disk and gets no copy. */
+  @Test
+  void aNodeThatLacksTheTileCountsAsNoCopy() {
+    startWithSlowCopies();
+    Member damaged = scene.nodes().get(0);
+    Member emptied = scene.nodes().get(1);
+    Member third = scene.nodes().get(2);
+    scene.swallow(
+        (to, message) -> to.equals(third.host()) && message instanceof TileMessage.CopyOffer);
+    empty(third);
+    scene.world.runFor(10 * SECONDS);
+    restartDamaged(damaged);
+    assertTrue(scene.world.runUntil(damaged::isReady, 120 * SECONDS));
+    empty(emptied);
+    scene.world.runFor(60 * SECONDS);
+    scene.export(emptied);
+    scene.rig.history().check();
+  }
+
+  @Test
+  void theLossOfOneOfThreeThatAreCheckingLeavesTheOthersReady() {
+    scene =
+        new Scene(
+            1,
+            Scene.oneTile().with("copyBytesPerSecond", 1L << 8).with("scrubNanos", 3_600 * SECONDS),
+            3);
+    scene.write(scene.rig.anyNode(), scene.newReadings(800));
+    scene.awaitTrim();
+    scene.nodes().forEach(node -> node.host().crash());
+    assertTrue(
+        scene.world.runUntil(() -> scene.nodes().stream().allMatch(Member::isReady), 10 * SECONDS));
+    stop(scene.nodes().getLast());
+    assertFalse(
+        scene.world.runUntil(
+            () ->
+                !scene.nodes().subList(0, 2).stream().allMatch(Member::isReady)
+                    && scene.rig.health().shows(scene.nodes().getLast(), "down"),
+            5 * SECONDS));
+    assertTrue(scene.rig.health().warns("still checking their files"));
   }
 
   private void emptyTheLaterStartOfAPair(long seed, boolean awaitsBoth) {
@@ -187,7 +243,6 @@ class MayStopTest {
   }
 
   @Test
-  @ExpectedToFail("both may stop")
   void norTwoThatAreAskedAboutAtOnce() {
     scene = new Scene(1, Scene.oneTile(), 3);
     Member one = scene.nodes().getFirst();
@@ -198,6 +253,49 @@ class MayStopTest {
     var second = ask(other, other.name());
     assertTrue(scene.world.runUntil(first::isDone, 5 * SECONDS));
     assertTrue(!first.resultNow().isEmpty() || !second.resultNow().isEmpty(), "both may stop");
+  }
+
+  @Test
+  void aYesOutlivesItsLeaderAndEndsWithTheRestart() {
+    scene = new Scene(1, Scene.oneTile(), 3);
+    Member leader = scene.rig.health().inLedger("leader").getFirst();
+    Member one = scene.rig.health().inLedger("member").getFirst();
+    Member other = scene.rig.health().inLedger("member").getLast();
+    awaitLeave(one, one);
+    leader.host().crash();
+    scene.world.runFor(8 * SECONDS);
+    assertSays("the turn of node " + one.name(), other, other);
+    one.host().crash();
+    scene.world.runFor(8 * SECONDS);
+    assertEquals(List.of(), ask(other, other.name()).resultNow());
+  }
+
+  @Test
+  void oneWhoKeepsAskingHoldsUpNoOtherForLong() {
+    scene = new Scene(1, Scene.oneTile(), 3);
+    Member watched = scene.nodes().getFirst();
+    Member leaver = scene.nodes().getLast();
+    awaitLeave(watched, watched);
+    long dueNanos = scene.world.nowNanos() + 70 * SECONDS;
+    while (!ask(leaver, leaver.name()).resultNow().isEmpty()) {
+      assertTrue(scene.world.nowNanos() < dueNanos, "its turn never comes");
+      var _ = ask(watched, watched.name());
+    }
+    assertSays("the turn of node " + leaver.name(), watched, watched);
+  }
+
+  /** The other members of an idle cluster have not pinged each other, so each is asked twice. */
+  @Test
+  void aHealthyClusterSaysYesHoweverLongANodeTakesToCountAsDown() {
+    scene =
+        new Scene(
+            1,
+            Scene.oneTile().with("downNanos", 90 * SECONDS).with("giveUpNanos", 600 * SECONDS),
+            3);
+    Member leader = scene.rig.health().inLedger("leader").getFirst();
+    scene.write(leader, scene.newReadings(20));
+    scene.world.runFor(60 * SECONDS);
+    assertEquals(List.of(), ask(leader, leader.name()).resultNow());
   }
 
   @Test

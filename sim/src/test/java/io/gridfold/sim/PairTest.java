@@ -111,9 +111,9 @@ final class PairTest {
     scene.finish();
   }
 
-  /** Reading the files takes minutes here. A balancer needs one node meanwhile. */
+  /** Reading the files takes minutes here. A proxy needs both nodes meanwhile. */
   @Test
-  void aRestartedPairServesAndHasAReadyNodeUntilBothHaveCheckedTheirFiles() {
+  void aRestartedPairServesAtOnceAndIsReadyOnceItHasCheckedItsFiles() {
     start(Scene.oneTile().with("copyBytesPerSecond", 1L << 8).with("scrubNanos", NEVER));
     for (int i = 0; i < 40; i++) {
       scene.write(leader, scene.newReadings(20));
@@ -123,7 +123,9 @@ final class PairTest {
     health.awaitPair(scene.world.nowNanos());
     List.of(leader, other).forEach(node -> node.host().reboot());
     long dueNanos = scene.world.nowNanos() + 5 * SECONDS;
-    assertTrue(scene.world.runUntil(() -> leader.isReady() || other.isReady(), 5 * SECONDS));
+    assertTrue(
+        scene.world.runUntil(
+            () -> leader.service().isPresent() && other.service().isPresent(), 5 * SECONDS));
     for (Member node : List.of(leader, other)) {
       scene.write(node, scene.newReadings(5));
       scene.export(node);
@@ -131,7 +133,6 @@ final class PairTest {
     assertTrue(scene.world.nowNanos() <= dueNanos, "one serves late");
     health.await(() -> health.warns("still checking their files"), "the status does not say so");
     for (int i = 0; !leader.isReady() || !other.isReady(); i++) {
-      assertTrue(leader.isReady() || other.isReady(), "neither is ready");
       assertTrue(i < 20_000, "one stays unready");
       scene.world.runFor(SECONDS / 10);
     }

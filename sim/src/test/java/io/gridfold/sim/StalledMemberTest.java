@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.cluster.Health;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.tile.TileMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,20 @@ final class StalledMemberTest {
     restartTheOther();
     faulty.host().disk().makeRoom();
     scene.finish();
+  }
+
+  @Test
+  void aDrainThatWaitsForAHungMemberIsPaused() {
+    start(4);
+    Member drained =
+        scene.replicas().stream().filter(node -> !node.equals(faulty)).findAny().orElseThrow();
+    faulty.host().hangOneDiskCall();
+    scene.swallow((to, message) ->
+        to.equals(faulty.host())
+            && (message instanceof TileMessage.Verify || message instanceof TileMessage.FileBytes));
+    scene.rig.insist("a drain", outcome -> scene.rig.client().drain(leader, drained, outcome));
+    health.await(() -> health.warns("its drain is paused"), "the drain neither ends nor pauses");
+    scene.write(drained, scene.newReadings(5));
   }
 
   private void start(int nodes) {

@@ -5,16 +5,42 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.CertificateWarnings;
 import io.gridfold.node.Node;
 import io.gridfold.sim.cluster.Health;
 import io.gridfold.sim.cluster.Member;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node whose certificate has ended keeps its connections, but can make no new ones. */
 final class StandAsideTest {
+  @Test
+  void theStatusSaysWhyItIsDownAlsoUnderANewLeader() {
+    var scene = new Scene(1, Scene.oneTile(), 3);
+    Health health = scene.rig.health();
+    Member ended = scene.nodes().getLast();
+    var running = new ArrayList<Node>();
+    ended.prepareWith(running::add);
+    ended.host().reboot();
+    health.await();
+    String why = CertificateWarnings.ended(ended.name(), Instant.EPOCH);
+    running.getLast().setWarnings(List.of(why));
+    running.getLast().standAside(true);
+    health.awaitPair(scene.world.nowNanos());
+    assertTrue(health.warns(why));
+    health.inLedger("leader").getFirst().host().crash();
+    scene.world.runFor(10 * SECONDS);
+    assertTrue(health.warns(why));
+    scene.rig.cluster().holdDown(ended);
+    ended.host().crash();
+    health.await(() -> !health.warns(why), "the warning outlives its node");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"leader", "member"})
   void itLeavesTheLedgerSoThatAnotherMayRestart(String role) {

@@ -1,5 +1,6 @@
 package io.gridfold.cli.node;
 
+import io.gridfold.api.CertificateWarnings;
 import io.gridfold.env.Meters;
 import io.gridfold.env.NodeId;
 import io.gridfold.http.HttpServer;
@@ -138,13 +139,9 @@ final class Secrets {
     var warnings = new ArrayList<String>();
     Instant starts = certificates.value().starts();
     if (now.isAfter(ends)) {
-      warnings.add(
-          "The certificate of node %s ended at %s. Renew it with 'gridfold init' before you restart any node."
-              .formatted(self, ends));
+      warnings.add(CertificateWarnings.ended(self.name(), ends));
     } else if (now.isBefore(starts)) {
-      warnings.add(
-          "The certificate of node %s starts at %s, which its clock has not reached. Set that right before you restart any node."
-              .formatted(self, starts));
+      warnings.add(CertificateWarnings.notStarted(self.name(), starts));
     } else if (now.plus(NOTICE).isAfter(ends)) {
       warnings.add(
           "The certificate of node %s ends at %s. Renew it with 'gridfold init'."

@@ -1,5 +1,6 @@
 package io.gridfold.cli.node;
 
+import io.gridfold.api.CertificateWarnings;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.ClusterStatus.NodeStatus;
 import io.gridfold.env.NodeId;
@@ -7,8 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,10 +18,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Withdrawal {
   private static final Logger LOG = LoggerFactory.getLogger(Withdrawal.class);
-
-  /** The warnings of {@link Secrets}. */
-  private static final Pattern INVALID =
-      Pattern.compile("The certificate of node (\\S+) (ended|starts) at ");
 
   private static final int REVIEWS_A_STATUS = 5;
 
@@ -89,11 +84,13 @@ final class Withdrawal {
             .allMatch(tile -> tile.healthy().stream().filter(n -> !n.equals(self)).count() >= 2);
   }
 
-  private static List<String> invalid(ClusterStatus status) {
-    return status.warnings().stream()
-        .map(INVALID::matcher)
-        .filter(Matcher::lookingAt)
-        .map(found -> found.group(1))
+  /** It leaves out other nodes that have been replaced for that. */
+  private List<String> invalid(ClusterStatus status) {
+    List<String> named = CertificateWarnings.nodesIn(status.warnings());
+    return status.nodes().stream()
+        .filter(node -> node.name().equals(self) || !hasLeft(node))
+        .map(NodeStatus::name)
+        .filter(named::contains)
         .toList();
   }
 
