@@ -20,7 +20,7 @@ def trial() -> Verdict:
         require("the founder's port", lambda: a.call("GET", "/healthz").status == 200, 60)
         time.sleep(3)
     end = time.monotonic() + 60
-    while (reply := a.call("POST", "/v1/bootstrap")).status in (0, 503) and a.alive() and time.monotonic() < end:
+    while (reply := a.call("POST", "/v1/bootstrap?replace=any")).status in (0, 503) and a.alive() and time.monotonic() < end:
         time.sleep(0.02)
     founded = "founds a new cluster" in a.log.read_text().rpartition("Node a starts")[2]
     require("a refusal", lambda: founded or "already knows of a cluster" in reply.text, 0)

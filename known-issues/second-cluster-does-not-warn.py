@@ -19,7 +19,7 @@ def trial() -> Verdict:
     for node in a, b, c:  # Their disks are not mounted.
         node.dir.rename(node.disk / "earlier")
         node.start()
-    require("the founding", lambda: a.call("POST", "/v1/bootstrap").status == 200 or a.ready(), 120)
+    require("the founding", lambda: a.call("POST", "/v1/bootstrap?replace=any").status == 200 or a.ready(), 120)
     a.store("speed", readings(1))
     old = c if CONTROL else d
     if CONTROL:

@@ -212,8 +212,15 @@ public interface Service extends Changes {
   /** What is lost, at a fresh cut. */
   CompletableFuture<LostReadings> loss();
 
-  /** Founds a cluster unless a founder or seed knows of one, and gives its id. */
-  CompletableFuture<String> bootstrap();
+  /** Stands for every cluster's id in {@link #bootstrap}. */
+  String ANY_CLUSTER = "any";
+
+  /**
+   * Founds a cluster unless a founder or seed knows of one, and gives its id.
+   *
+   * @param replaced must have the id of each cluster that their machines remember
+   */
+  CompletableFuture<String> bootstrap(List<String> replaced);
 
   /**
    * The id of the cluster that this node belongs to, which never changes; null until it has one.

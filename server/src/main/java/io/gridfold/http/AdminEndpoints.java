@@ -10,6 +10,7 @@ import io.gridfold.api.Service;
 import io.gridfold.input.TagsJson;
 import io.gridfold.reading.Tags;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -122,9 +123,11 @@ record AdminEndpoints(Service service) {
                 : failure));
   }
 
-  void bootstrap(Exchange exchange) {
+  void bootstrap(Exchange exchange, Parameters parameters) {
+    List<String> replaced =
+        parameters.get("replace") instanceof String ids ? List.of(ids.split(",", -1)) : List.of();
     exchange.await(
-        logged(exchange, "found a cluster", "as cluster ", service.bootstrap()),
+        logged(exchange, "found a cluster", "as cluster ", service.bootstrap(replaced)),
         id -> exchange.replyJson(Json.object(out -> out.writeStringProperty("cluster", id))));
   }
 

@@ -73,7 +73,7 @@ final class Routes {
             .readingBody(),
         onDataset(GET, "/tags", READ, NONE, status::tags).forAnyRight(),
         new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),
-        new Route(POST, "/v1/bootstrap", ADMIN, NONE, (e, _) -> admin.bootstrap(e)),
+        new Route(POST, "/v1/bootstrap", ADMIN, List.of("replace"), admin::bootstrap),
         new Route(POST, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::drain),
         new Route(DELETE, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::cancelDrain),
         new Route(GET, "/v1/backup", ADMIN, ExportEndpoints.BACKUP_PARAMETERS, exports::backup),

@@ -185,8 +185,8 @@ public final class Admission {
   }
 
   /** Founds a cluster, and gives its id. */
-  public void bootstrap(CompletableFuture<String> done) {
-    founding.bootstrap(holders.heard(), done);
+  public void bootstrap(List<String> replaced, CompletableFuture<String> done) {
+    founding.bootstrap(holders.heard(), replaced, done);
   }
 
   /** The cluster's id as clients see it, or null while this node is in none. For any thread. */

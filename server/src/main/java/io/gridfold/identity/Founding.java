@@ -1,18 +1,23 @@
 package io.gridfold.identity;
 
 import io.gridfold.api.Refusal;
+import io.gridfold.api.Service;
 import io.gridfold.consensus.Consensus;
+import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.IdentityMessage.AskCluster;
 import io.gridfold.identity.IdentityMessage.TellCluster;
+import io.gridfold.identity.IdentityMessage.TellEmpty;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.Peers;
+import io.gridfold.peer.Reply;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,9 +59,12 @@ final class Founding {
         && (underWay || consensus.hasLog() || context.nowNanos() - atNanos < Tuning.REQUEST_NANOS);
   }
 
-  TellCluster answer(AskCluster ask) {
+  Message answer(AskCluster ask) {
     if (!knowsOfOne() && notAFounder() == null) {
       agreedAtNanos = context.nowNanos();
+    }
+    if (!knowsOfOne() && (notAFounder() == null || cluster.servedId() != 0)) {
+      return new TellEmpty(ask.call(), context.self(), contacts.founderNames(), cluster.servedId());
     }
     return new TellCluster(ask.call(), context.self(), knowsOfOne(), contacts.founderNames());
   }
@@ -66,7 +74,7 @@ final class Founding {
   }
 
   /** Gives the new cluster's id. The other nodes that have been heard from are asked too. */
-  void bootstrap(Set<NodeId> heard, CompletableFuture<String> done) {
+  void bootstrap(Set<NodeId> heard, List<String> replaced, CompletableFuture<String> done) {
     long deadlineNanos = context.nowNanos() + Tuning.REQUEST_NANOS;
     if (underWay) {
       await(deadlineNanos, done);
@@ -79,30 +87,31 @@ final class Founding {
     }
     var asked = new LinkedHashSet<>(contacts.all());
     asked.addAll(heard);
-    var answers = new LinkedHashMap<NodeId, @Nullable TellCluster>();
+    var answers = new LinkedHashMap<NodeId, @Nullable Reply>();
     for (NodeId node : asked) {
       context
           .peers()
           .call(
               node,
               AskCluster::new,
-              TellCluster.class,
+              Reply.class,
               Tuning.SECONDS,
               Peers.GiveUp.AT_TIMEOUT,
               answer -> {
                 answers.put(node, answer);
                 if (answers.size() == asked.size()) {
-                  decide(answers, deadlineNanos, done);
+                  decide(answers, replaced, deadlineNanos, done);
                 }
               });
     }
   }
 
   private void decide(
-      Map<NodeId, @Nullable TellCluster> answers,
+      Map<NodeId, @Nullable Reply> answers,
+      List<String> replaced,
       long deadlineNanos,
       CompletableFuture<String> done) {
-    Refusal refusal = underWay ? null : objection(answers);
+    Refusal refusal = underWay ? null : objection(answers, replaced);
     if (refusal != null) {
       done.completeExceptionally(refusal);
       return;
@@ -118,10 +127,10 @@ final class Founding {
     await(deadlineNanos, done);
   }
 
-  private @Nullable Refusal objection(Map<NodeId, @Nullable TellCluster> answers) {
+  private @Nullable Refusal objection(Map<NodeId, @Nullable Reply> answers, List<String> replaced) {
     List<NodeId> founders = contacts.founderNames();
-    for (TellCluster answer : answers.values()) {
-      if (answer != null && answer.knowsOne()) {
+    for (Reply reply : answers.values()) {
+      if (reply instanceof TellCluster answer && answer.knowsOne()) {
         return exists(answer.node());
       }
     }
@@ -129,8 +138,14 @@ final class Founding {
       return exists(context.self());
     }
     for (NodeId founder : founders) {
-      if (answers.get(founder) instanceof TellCluster answer
-          && !answer.founders().equals(founders)) {
+      if (answers.get(founder) instanceof TellCluster) {
+        return new Refusal(
+            Refusal.Reason.INVALID,
+            "node "
+                + founder
+                + " runs an earlier release, or does not count itself among the founders; give each of them the same release and the same founders");
+      }
+      if (answers.get(founder) instanceof TellEmpty answer && !answer.founders().equals(founders)) {
         return new Refusal(
             Refusal.Reason.INVALID,
             "%s was given the founders %s, and %s was given %s; give each of them the same"
@@ -140,12 +155,33 @@ final class Founding {
     List<NodeId> silent =
         contacts.all().stream().filter(node -> answers.get(node) == null).toList();
     return silent.isEmpty()
-        ? null
+        ? remembered(answers, replaced)
         : new Refusal(
             Refusal.Reason.UNAVAILABLE,
             "every founder and seed must say that it knows of no cluster, and these have not"
                 + " answered: "
                 + silent);
+  }
+
+  /** An empty folder may only be a volume that is not mounted. */
+  private static @Nullable Refusal remembered(
+      Map<NodeId, @Nullable Reply> answers, List<String> replaced) {
+    var served = new TreeMap<String, NodeId>();
+    for (Reply reply : answers.values()) {
+      if (reply instanceof TellEmpty answer && answer.servedId() != 0) {
+        served.put(OwnCluster.show(answer.servedId()), answer.node());
+      }
+    }
+    return replaced.contains(Service.ANY_CLUSTER) || replaced.containsAll(served.keySet())
+        ? null
+        : new Refusal(
+            Refusal.Reason.INVALID,
+            ("the folder of node %s is empty, but has held cluster %s; check that the disks are mounted. To found"
+                    + " an empty cluster in its place, run `gridfold bootstrap --replace %s`")
+                .formatted(
+                    served.firstEntry().getValue(),
+                    served.firstKey(),
+                    String.join(",", served.keySet())));
   }
 
   private @Nullable Refusal notAFounder() {

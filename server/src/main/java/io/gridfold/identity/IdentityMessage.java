@@ -16,6 +16,16 @@ public sealed interface IdentityMessage extends Message {
   record TellCluster(long call, NodeId node, boolean knowsOne, List<NodeId> founders)
       implements IdentityMessage, Reply {}
 
+  /**
+   * Takes the place of a {@link TellCluster} that says no, from a founder or a node that has
+   * served. Releases before 0.5.1 neither send nor take it, so they found no cluster with later
+   * ones.
+   *
+   * @param servedId the cluster that the sender's voucher names
+   */
+  record TellEmpty(long call, NodeId node, List<NodeId> founders, long servedId)
+      implements IdentityMessage, Reply {}
+
   /** Where a process said, so long ago, that it can be dialled. */
   record Sighting(NodeId node, String address, long ageNanos) {}
 

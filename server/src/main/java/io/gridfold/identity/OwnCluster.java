@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class OwnCluster {
   private final Context context;
   private final Notices notices;
+  private final long servedId;
   private long id;
   private Predicate<NodeId> mayLeadIn = _ -> true;
   private boolean declinedOne;
@@ -30,6 +31,7 @@ final class OwnCluster {
     joined = folderId == 0 ? null : show(folderId);
     Voucher voucher = context.env().voucher();
     long[] served = voucher.read(Part.CLUSTER);
+    servedId = served.length == 0 ? 0 : served[0];
     if (served.length == 1) {
       voucher.write(Part.SERVED_LOG, voucher.read(Part.LOG));
     }
@@ -51,6 +53,11 @@ final class OwnCluster {
 
   static String show(long clusterId) {
     return HexFormat.of().toHexDigits(clusterId);
+  }
+
+  /** The cluster that this machine last served from this folder's path, or 0. */
+  long servedId() {
+    return servedId;
   }
 
   /** 0 while it knows of none. */

@@ -291,9 +291,9 @@ final class NodeService implements Service {
   }
 
   @Override
-  public CompletableFuture<String> bootstrap() {
+  public CompletableFuture<String> bootstrap(List<String> replaced) {
     var done = new CompletableFuture<String>();
-    env.loop().after(listened, node -> node.admission.bootstrap(done));
+    env.loop().after(listened, node -> node.admission.bootstrap(replaced, done));
     return done;
   }
 

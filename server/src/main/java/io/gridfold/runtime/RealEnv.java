@@ -6,6 +6,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 import io.gridfold.env.Env;
 import io.gridfold.env.Loop;
 import io.gridfold.env.Meters;
+import io.gridfold.env.Voucher;
 import io.gridfold.runtime.transport.PeerNetwork;
 import io.gridfold.runtime.transport.PeerSettings;
 import io.gridfold.runtime.transport.PeerThreads;
@@ -23,6 +24,8 @@ public final class RealEnv {
 
   /** The addresses of a mapping are freed only by a collection. */
   private static final long COLLECT_NANOS = 20 * SECONDS;
+
+  private static final long COPY_VOUCHER_NANOS = 5 * SECONDS;
 
   private RealEnv() {}
 
@@ -50,11 +53,21 @@ public final class RealEnv {
         scheduler.pools.io,
         network,
         new FileDisk(folder),
-        VoucherFile.of(folder, FolderLock.owner(peers.self().toString(), peers.cluster())),
+        voucherOf(folder, FolderLock.owner(peers.self().toString(), peers.cluster())),
         new SplittableRandom(new SecureRandom().nextLong()),
         InstantSource.system(),
         meters,
         scheduler.queryLoops());
+  }
+
+  private static Voucher voucherOf(Path folder, String owner) throws IOException {
+    Voucher voucher = VoucherFile.of(folder, owner);
+    if (System.getProperty("gridfold.cache") instanceof String cache) {
+      var copy = new VoucherCopy(voucher, Path.of(cache), folder, owner);
+      copy.load();
+      new NettyLoop("voucher").every(COPY_VOUCHER_NANOS, copy::save);
+    }
+    return voucher;
   }
 
   private static void sample(Loop loop, Scheduler scheduler, LongConsumer delay) {

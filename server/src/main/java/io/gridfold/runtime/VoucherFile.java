@@ -191,7 +191,7 @@ public final class VoucherFile implements Voucher, Closeable {
     return dataFolder.toAbsolutePath().normalize().toString();
   }
 
-  private static String nameOf(Path dataFolder) {
+  static String nameOf(Path dataFolder) {
     try {
       byte[] path = whole(dataFolder).getBytes(UTF_8);
       return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(path));

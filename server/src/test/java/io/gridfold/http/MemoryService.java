@@ -423,7 +423,7 @@ final class MemoryService implements Service {
   }
 
   @Override
-  public CompletableFuture<String> bootstrap() {
+  public CompletableFuture<String> bootstrap(List<String> replaced) {
     return answer(() -> clusterId);
   }
 

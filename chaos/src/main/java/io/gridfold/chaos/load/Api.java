@@ -97,7 +97,8 @@ public final class Api implements AutoCloseable {
 
   /** Founds a cluster through one of its founders, and says whether that is done. */
   public boolean bootstrap(Target founder) {
-    var request = request(founder, "/v1/bootstrap").POST(HttpRequest.BodyPublishers.noBody());
+    var request =
+        request(founder, "/v1/bootstrap?replace=any").POST(HttpRequest.BodyPublishers.noBody());
     return send(founder, request, (_, _) -> Call.NO_CUT).ok();
   }
 

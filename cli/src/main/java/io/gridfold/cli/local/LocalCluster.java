@@ -69,7 +69,7 @@ final class LocalCluster implements AutoCloseable {
     }
     if (!layout.identity().isFounded()) {
       // A refusal means that an earlier run founded the cluster, and ended before recording that.
-      await(0, "POST", "/v1/bootstrap");
+      await(0, "POST", "/v1/bootstrap?replace=any");
       layout.recordFounding();
     }
     for (int node = 0; node < nodes; node++) {

@@ -93,7 +93,7 @@ public final class Training {
 
   private void run() throws IOException, InterruptedException, ExecutionException {
     IntStream.range(0, NODES.size()).forEach(this::start);
-    insist(0, new Request("/v1/bootstrap", "application/json", ""));
+    insist(0, new Request("/v1/bootstrap?replace=any", "application/json", ""));
     for (int node = 0; node < NODES.size(); node++) {
       insist(node, Request.get("/readyz"));
     }

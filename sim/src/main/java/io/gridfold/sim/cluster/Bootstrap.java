@@ -25,7 +25,7 @@ record Bootstrap(Cluster cluster, List<Member> founders) {
               founder
                   .service()
                   .ifPresent(service -> {
-                    var _ = service.bootstrap();
+                    var _ = service.bootstrap(List.of());
                   }));
     }
     cluster.world().after((allUp ? 100 : 10) * MILLIS, this::ask);

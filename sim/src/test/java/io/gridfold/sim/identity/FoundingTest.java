@@ -11,6 +11,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.identity.Contacts;
+import io.gridfold.identity.IdentityMessage.TellCluster;
+import io.gridfold.identity.IdentityMessage.TellEmpty;
 import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Member;
@@ -131,7 +133,7 @@ class FoundingTest {
     String real = Scene.service(first).clusterId();
     List<SimDisk.Image> volumes = unmountAll(scene);
     scene.world.runFor(SECONDS);
-    String mistaken = scene.call(last, Service::bootstrap).resultNow();
+    String mistaken = scene.call(last, node -> node.bootstrap(List.of(real))).resultNow();
     assertNotEquals(real, mistaken);
     for (int i = 0; i < 60; i++) {
       String dataset = "other" + i;
@@ -153,6 +155,38 @@ class FoundingTest {
   }
 
   @Test
+  void noClusterIsFoundedWhileOneMachineRemembersAnother() {
+    var scene = new Scene(1, 3);
+    Member first = scene.founders.getFirst();
+    String real = Scene.service(first).clusterId();
+    unmountAll(scene);
+    scene.world.runFor(SECONDS);
+    scene.founders.subList(0, 2).forEach(node -> node.host().reboot());
+    scene.world.runFor(SECONDS);
+    scene.assertNotFounded(first, Refusal.Reason.INVALID, "--replace " + real);
+    assertTrue(
+        scene.call(first, node -> node.bootstrap(List.of("0123"))).isCompletedExceptionally());
+  }
+
+  /** It would stop at the first entry, whose feature level it lacks. */
+  @Test
+  void norWithAFounderOfAnEarlierRelease() {
+    var scene = new Scene(1, 3);
+    scene.founders.forEach(node -> node.host().reboot());
+    unmountAll(scene);
+    scene
+        .world
+        .network()
+        .setWrapper((_, message) ->
+            message instanceof TellEmpty tell && tell.node().name().equals("n2")
+                ? new TellCluster(tell.call(), tell.node(), false, tell.founders())
+                : message);
+    scene.world.runFor(SECONDS);
+    scene.assertNotFounded(
+        scene.founders.getFirst(), Refusal.Reason.INVALID, "n2 runs an earlier release");
+  }
+
+  @Test
   void thatClusterWarnsOfANodeThatIsNoFounder() {
     var scene = new Scene(1, 4);
     Member joiner = scene.nodes.getLast();
@@ -160,7 +194,7 @@ class FoundingTest {
     scene.stop(joiner);
     unmountAll(scene);
     scene.world.runFor(SECONDS);
-    scene.call(scene.founders.getFirst(), Service::bootstrap).resultNow();
+    scene.call(scene.founders.getFirst(), node -> node.bootstrap(List.of(real))).resultNow();
     scene.rig.cluster().release(joiner);
     for (int look = 0; look < 3; look++) {
       scene.world.runFor(10 * SECONDS);
@@ -182,7 +216,7 @@ class FoundingTest {
       first
           .host()
           .run(() -> {
-            var _ = Scene.service(first).bootstrap();
+            var _ = Scene.service(first).bootstrap(List.of(Service.ANY_CLUSTER));
           });
       scene.world.runFor(5 * MILLIS);
       old.resume();
@@ -213,7 +247,7 @@ class FoundingTest {
 
     scene.rig.cluster().release(scene.founders.getLast());
     scene.world.runFor(SECONDS);
-    String id = scene.call(first, Service::bootstrap).resultNow();
+    String id = scene.call(first, node -> node.bootstrap(List.of(Service.ANY_CLUSTER))).resultNow();
     assertTrue(scene.world.runUntil(joiner::isReady, 10 * SECONDS));
     assertEquals(id, Scene.service(joiner).clusterId());
   }
@@ -238,7 +272,7 @@ class FoundingTest {
     first
         .host()
         .run(() -> {
-          var _ = Scene.service(first).bootstrap();
+          var _ = Scene.service(first).bootstrap(List.of());
         });
     assertReadyAfterLateJoins(scene, founders);
 

@@ -117,7 +117,7 @@ final class Scene {
   }
 
   void assertNotFounded(Member via, Refusal.Reason reason, String words) {
-    var refusal = (Refusal) call(via, Service::bootstrap).exceptionNow();
+    var refusal = (Refusal) call(via, service -> service.bootstrap(List.of())).exceptionNow();
     assertEquals(reason, refusal.reason(), refusal.getMessage());
     assertTrue(refusal.getMessage().contains(words), refusal.getMessage());
   }

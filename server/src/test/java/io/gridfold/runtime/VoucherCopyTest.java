@@ -1,0 +1,58 @@
+package io.gridfold.runtime;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+
+import io.gridfold.env.Voucher;
+import io.gridfold.env.Voucher.Part;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** After a reboot, a voucher knows what speaks against a folder, and nothing that speaks for it. */
+class VoucherCopyTest {
+  @TempDir Path cache;
+
+  @Test
+  void onlyTheServedClusterAndItsLogComeBack() {
+    serve();
+    Voucher next = afterReboot("a");
+    assertArrayEquals(new long[] {7, 7}, next.read(Part.CLUSTER));
+    assertArrayEquals(new long[] {7}, next.read(Part.SERVED_LOG));
+    for (Part proof : new Part[] {Part.LOG, Part.START, Part.REGISTRATION}) {
+      assertArrayEquals(new long[0], next.read(proof));
+    }
+    assertArrayEquals(new long[0], afterReboot("b").read(Part.CLUSTER));
+  }
+
+  @Test
+  void aDamagedCopyCountsAsNone() throws IOException {
+    serve();
+    try (var files = Files.list(cache.resolve("vouchers"))) {
+      Files.write(files.findFirst().orElseThrow(), new byte[24]);
+    }
+    assertArrayEquals(new long[0], afterReboot("a").read(Part.CLUSTER));
+  }
+
+  @Test
+  void aFolderThatCannotBeWrittenStopsNothing() throws IOException {
+    Files.createFile(cache.resolve("vouchers"));
+    serve();
+    assertArrayEquals(new long[0], afterReboot("a").read(Part.CLUSTER));
+  }
+
+  private void serve() {
+    Voucher voucher = Voucher.onHeap();
+    for (Part part : Part.values()) {
+      voucher.write(part, 7);
+    }
+    new VoucherCopy(voucher, cache, Path.of("data"), "a").save();
+  }
+
+  private Voucher afterReboot(String owner) {
+    Voucher voucher = Voucher.onHeap();
+    new VoucherCopy(voucher, cache, Path.of("data"), owner).load();
+    return voucher;
+  }
+}
