@@ -6,6 +6,8 @@
 
 **Cause.** The cluster drops them, as its retention says, and does not know that a repository wants them.
 
-**Not attempted.** No command can fetch what no node has. The cluster would have to keep expired rows until a backup has taken them, so a stopped timer would fill its disks, and a retention would no longer erase anything on time.
+**Why no fix is possible.** A backup can save a reading only if, while the command runs, it is on a node or in the repository.
+It is not in the repository, since it came after the last run, and the nodes are promised never to see the repository's credentials. It is not on a node, since a retention is promised to erase it and free its room, and the next run may be any time later.
+So a fix must break one of those two promises. Holding the horizon for a backup would also let a stopped timer fill the disks, and keep personal data past its term.
 
 **Tests.** `known-issues/reading-expires-between-backups.py` is expected to fail.

@@ -1,10 +1,8 @@
 package io.gridfold.query;
 
+import io.gridfold.reading.RowHash;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -14,9 +12,6 @@ import java.util.Arrays;
  */
 final class SentRows {
   static final int MOST_ROWS = Rows.batchSize(1 << 19);
-
-  private static final VarHandle WORD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private long[] hashes = {};
   private long size;
@@ -54,7 +49,8 @@ final class SentRows {
     StoredRows fresh =
         earlier == 0
             ? page
-            : page.keep(row -> Arrays.binarySearch(hashes, 0, earlier, hash(page.rows(), row)) < 0);
+            : page.keep(
+                row -> Arrays.binarySearch(hashes, 0, earlier, RowHash.of(page.rows(), row)) < 0);
     int count = fresh.rows().size();
     leftOut += page.rows().size() - count;
     size += count;
@@ -63,31 +59,9 @@ final class SentRows {
         hashes = Arrays.copyOf(hashes, (int) Math.min(2 * size, MOST_ROWS));
       }
       for (int row = 0; row < count; row++) {
-        hashes[(int) size - count + row] = hash(fresh.rows(), row);
+        hashes[(int) size - count + row] = RowHash.of(fresh.rows(), row);
       }
     }
     return fresh;
-  }
-
-  private static long hash(Rows rows, int row) {
-    long hash =
-        mix(mix(mix(0, rows.sensorLength(row)), rows.timeMillis()[row]), rows.valueE6()[row]);
-    hash = mix(hash, (long) rows.lonE7()[row] << 32 | Integer.toUnsignedLong(rows.latE7()[row]));
-    int at = rows.sensorOffsets()[row];
-    int end = rows.sensorOffsets()[row + 1];
-    for (; at + Long.BYTES <= end; at += Long.BYTES) {
-      hash = mix(hash, (long) WORD.get(rows.sensorBytes(), at));
-    }
-    long last = 0;
-    for (; at < end; at++) {
-      last = last << 8 | Byte.toUnsignedLong(rows.sensorBytes()[at]);
-    }
-    return mix(hash, last);
-  }
-
-  private static long mix(long hash, long word) {
-    long mixed = (hash ^ word) * 0x9E3779B97F4A7C15L;
-    mixed = (mixed ^ (mixed >>> 32)) * 0xD1342543DE82EF95L;
-    return mixed ^ (mixed >>> 29);
   }
 }

@@ -43,6 +43,11 @@ final class ScanMemory {
     return pinsBytes + cursorsBytes < mostBytes;
   }
 
+  /** A backup's cursors are never dropped, so they must leave some room for exports. */
+  boolean hasRoomForBackup() {
+    return pinsBytes + cursorsBytes < mostBytes - shareBytes / 2;
+  }
+
   boolean pinsMustShrink() {
     return excessBytes() > 0 && pinsBytes > shareBytes / 2;
   }

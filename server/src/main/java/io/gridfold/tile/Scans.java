@@ -178,7 +178,7 @@ public final class Scans {
         && held.pin.version instanceof Scannable version
         && ask.cursor() > held.lastCursor) {
       held.dropCursor();
-      if (!memory.hasRoom()) {
+      if (!(start.scan().mayRepeat() ? memory.hasRoomForBackup() : memory.hasRoom())) {
         return Outcome.BEHIND;
       }
       countCursor(held, true);

@@ -53,8 +53,12 @@ public final class Progress implements AutoCloseable {
 
   /** The readings so far and the time that they took. */
   String summary() {
-    return String.format(
-        Locale.ROOT, "%s in %.1f s", count(readings.getAsLong(), "reading"), seconds());
+    return summary(count(readings.getAsLong(), "reading"));
+  }
+
+  /** The same, with other words for the readings. */
+  String summary(String counted) {
+    return String.format(Locale.ROOT, "%s in %.1f s", counted, seconds());
   }
 
   /** Shows nothing while the user is asked something. */

@@ -50,6 +50,7 @@ final class RepositoryReadings implements SavedReadings {
   private final List<Service.DatasetInfo> datasets = new ArrayList<>();
   private final List<Item> items = new ArrayList<>();
   private final AtomicLong rowsRead = new AtomicLong();
+  private final RepeatCounter repeats = new RepeatCounter();
   private volatile long rowsToRead;
   private int damaged;
 
@@ -88,6 +89,7 @@ final class RepositoryReadings implements SavedReadings {
             .items()
             .forEach(item -> items.add(new Item(choice.nameOf(info.name()), info.tags(), item)));
         saved.unfit().forEach(RepositoryReadings::sayUnfit);
+        sayIfJoined(info.name());
       }
     }
     items.sort(Comparator.comparing(Item::saved, SavedDataset.ORDER));
@@ -128,6 +130,16 @@ final class RepositoryReadings implements SavedReadings {
             .formatted(Progress.count(series.mostRows(), "reading"), series.name(), fate));
   }
 
+  private void sayIfJoined(String name) {
+    List<Series> named =
+        chosen.stream().filter(one -> one.name().equals(name) && !one.deleted()).toList();
+    if (named.size() > 1) {
+      Progress.say(
+          "%s is joined from %d series, as after a restore or a return to older folders. --series %s loads only the newest."
+              .formatted(name, named.size(), named.getLast().id()));
+    }
+  }
+
   private static void sayUnfit(Series series) {
     Progress.say(
         ("Older readings of %s have tags that do not fit beside the newer ones, and get only those that do."
@@ -157,10 +169,9 @@ final class RepositoryReadings implements SavedReadings {
     ObjectReader reader = open();
     try (var progress = new Progress(rowsRead::get, this::shareRead)) {
       for (Item item : items) {
-        readNext(
-            reader, rows -> plan.count(item.dataset, choice.of(rows, item.object().fromMillis())));
+        readNext(reader, rows -> plan.count(item.dataset, chosenOf(item, rows, 0)));
       }
-      Progress.say("Checked " + progress.summary() + ".");
+      Progress.say("Checked " + progress.summary(distinct(plan.rows())) + ".");
     }
   }
 
@@ -242,7 +253,8 @@ final class RepositoryReadings implements SavedReadings {
                   item.dataset,
                   item.tags,
                   item.tags.recoded(
-                      choice.of(rows, item.object().fromMillis()), item.saved.tags())));
+                      chosenOf(item, rows, cluster.horizons().getOrDefault(item.dataset, 0L)),
+                      item.saved.tags())));
       boolean last = i + 1 == items.size();
       boolean endsHour = last || items.get(i + 1).object().hour() != item.object().hour();
       if (!endsHour && items.get(i + 1).saved.layer() != item.saved.layer()) {
@@ -275,6 +287,17 @@ final class RepositoryReadings implements SavedReadings {
       damaged++;
       Progress.say(String.valueOf(e.getMessage()));
     }
+  }
+
+  private Rows chosenOf(Item item, Rows rows, long horizonMillis) {
+    Rows wanted = choice.of(rows, item.object().fromMillis());
+    repeats.add(item.dataset, choice.of(wanted, horizonMillis));
+    return wanted;
+  }
+
+  @Override
+  public String distinct(long rows) {
+    return repeats.distinct(rows);
   }
 
   @Override

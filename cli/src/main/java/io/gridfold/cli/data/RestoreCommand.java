@@ -147,7 +147,11 @@ public final class RestoreCommand implements Callable<Integer> {
         list(client).requireSame(plan.datasets(), made);
         uploader.requireSomeStored();
         saved.onLoaded(client, ids);
-        Progress.say("Restored " + progress.summary() + uploader.expiredNote() + ".");
+        Progress.say(
+            "Restored "
+                + progress.summary(saved.distinct(uploader.acknowledgedRows()))
+                + uploader.expiredNote()
+                + ".");
       } catch (GridfoldException | BadInputException e) {
         throw new IOException(
             e.getMessage() + "\nRun the restore again with --merge to finish.", e);

@@ -77,6 +77,10 @@ final class RestorePlan {
     }
   }
 
+  long rows() {
+    return targets.values().stream().mapToLong(target -> target.rows).sum();
+  }
+
   /** Forgets the counts so far, to take better ones. */
   void countAgain() {
     for (Target target : targets.values()) {

@@ -23,6 +23,11 @@ interface SavedReadings {
   /** Hands every reading to the packer, but perhaps not those before their datasets' horizons. */
   void load(Packer packer, Listing cluster) throws IOException;
 
+  /** Words for how many readings are in so many rows that were loaded. */
+  default String distinct(long rows) {
+    return Progress.count(rows, "reading");
+  }
+
   /** How far {@link #load} is, from 0 to 1. Any thread may ask. */
   double shareRead();
 

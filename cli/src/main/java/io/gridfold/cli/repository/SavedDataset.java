@@ -57,6 +57,8 @@ public final class SavedDataset {
         all.reversed().stream().filter(one -> !one.deleted()).findFirst().orElse(all.getLast());
     tags = Tags.parse(newest.tags());
     boolean isTagged = all.stream().anyMatch(series -> !series.tags().isEmpty());
+    // It ignores the times, so that a restore that is resumed with fewer agrees with its first run.
+    Tags fitting = tags;
     var layers = new HashMap<Long, Layer>();
     for (Series series : all.reversed().stream().sorted(PRECEDENCE).toList()) {
       Tags own = Tags.parse(series.tags());
@@ -71,20 +73,25 @@ public final class SavedDataset {
                     last.origin.equals(origin) ? last : new Layer(origin, last.number + 1));
         items.add(new Item(object, own, isTagged ? layer.number : 0));
       }
-      if (!objects.isEmpty()) {
-        own.list().forEach(this::addIfItFits);
-        if (!tags.includes(own)) {
-          unfit.add(series);
+      for (Tag tag : series.objects().isEmpty() ? List.<Tag>of() : own.list()) {
+        Tags one = Tags.of(List.of(tag));
+        fitting = joinedIfItFits(fitting, one);
+        if (!objects.isEmpty() && fitting.includes(one)) {
+          tags = tags.joinedWith(one);
         }
+      }
+      if (!objects.isEmpty() && !tags.includes(own)) {
+        unfit.add(series);
       }
     }
   }
 
-  private void addIfItFits(Tag tag) {
+  private static Tags joinedIfItFits(Tags some, Tags more) {
     try {
-      tags = tags.joinedWith(Tags.of(List.of(tag)));
+      return some.joinedWith(more);
     } catch (IllegalArgumentException _) {
       // Its series is then named as unfit.
+      return some;
     }
   }
 

@@ -372,6 +372,23 @@ class ArchiveTest extends BackupRig {
   }
 
   @Test
+  void aRestoreOfSomeTimesChoosesNoTagsThatTheWholeOneLeftOut() throws IOException {
+    int days = 30;
+    for (String tags : List.of("heading", "bearing", "")) {
+      cluster = new MadeUpCluster();
+      cluster.declare("speed", tags);
+      cluster.write("speed", days);
+      backUp(0);
+      days -= 10;
+    }
+    long toMillis = MadeUpCluster.NOW - 25 * MadeUpCluster.DAY;
+    var whole = SavedDataset.allOf(newest().series(), _ -> true).getFirst();
+    var resumed =
+        SavedDataset.allOf(newest().series(), one -> one.startMillis() < toMillis).getFirst();
+    assertTrue(whole.info().tags().includes(resumed.info().tags()));
+  }
+
+  @Test
   void aNamesakeWithNoTagsStripsNone() throws IOException {
     cluster.declare("speed", "class:truck");
     recent = cluster.write("speed", 1);

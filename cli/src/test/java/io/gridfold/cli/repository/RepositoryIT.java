@@ -177,6 +177,31 @@ class RepositoryIT {
   }
 
   @Test
+  void aReadingThatIsHeldTwiceIsCountedOnce() throws Exception {
+    String folder = dir.resolve("twice").toString();
+    three.write(0, "speed", day(720));
+    three.write(0, "noise", day(80));
+    ok(backup(three, folder));
+    ok(backup(three, folder, "--full"));
+    assertHas("Checked 800 readings", ok(restore(folder, "--dry-run")));
+    assertHas("Restored 800 readings", ok(restore(folder)));
+  }
+
+  @Test
+  void theNewestOfTwoHistoriesCanBeHadAlone() throws Exception {
+    String folder = dir.resolve("histories").toString();
+    three.write(0, "speed", day(720));
+    ok(backup(three, folder));
+    one.write(0, "speed", day(10));
+    ok(backup(one, folder));
+    String said = ok(restore(folder, "--as=both"));
+    assertHas("joined from 2 series", said);
+    assertEquals(export(three, "speed"), export(one, "both"));
+    ok(restore(folder, said.replaceAll("(?s).*--series (\\S+).*", "--series=$1"), "--as=newest"));
+    assertEquals(export(one, "speed"), export(one, "newest"));
+  }
+
+  @Test
   void aShorterKeepAsksFirst() throws Exception {
     String folder = dir.resolve("kept").toString();
     change(one, "PUT", "/v1/datasets/speed?retention=30d", null);
