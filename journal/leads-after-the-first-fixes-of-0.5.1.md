@@ -24,14 +24,13 @@ These leads come from reading, unless they say otherwise. None has a test.
 
 ## Memory
 
-- Backups' cursors are never dropped, so about 13 parts may keep all exports out. A replica with no room holds no pin, and cannot take an export over.
+- A replica with no room holds no pin, and cannot take an export over.
 - `ScanPins.inStore` calls `store.current()` on the main loop, which can throw `OutdatedException`.
 - Each stage of a write can still hold one outsize copy.
 - Seen: 90,000 sensors with ids of 64 bytes get 413 at 512m, where the limits say about 100,000.
 
 ## Backups
 
-- `FolderStore` syncs only the root's parent, and `SecretsFolder` none of the folders that it makes.
 - `FileReadings` opens its file again after the check. Of two runs of `backup FILE`, the older may replace the newer.
 
 ## Clients and input
