@@ -65,7 +65,11 @@ final class AggregateQuery {
   }
 
   static AggregateQuery parse(Exchange exchange, Service service, Parameters parameters) {
-    long nowMillis = parameters.nowMillis(exchange, service);
+    return parse(exchange, service, parameters, parameters.nowMillis(exchange, service));
+  }
+
+  private static AggregateQuery parse(
+      Exchange exchange, Service service, Parameters parameters, long nowMillis) {
     var format =
         AggregateFormat.named(parameters.oneOf("format", "json", "csv", "geojson", "prometheus"));
     if (format == AggregateFormat.PROMETHEUS
@@ -82,14 +86,27 @@ final class AggregateQuery {
         format);
   }
 
-  /** Serves a POST, whose body has the regions. Its times count from when the request began. */
-  void serveBody(Exchange exchange, Service service) {
+  /**
+   * Serves a POST, whose body has the regions. Its times count from when the request began. Its
+   * windows are made again once the body has come, since nothing leases them until then.
+   */
+  static void serveBody(Exchange exchange, Service service, Parameters parameters) {
+    long nowMillis = parameters.nowMillis(exchange, service);
+    AggregateQuery head = parse(exchange, service, parameters, nowMillis);
+    Scope scope = head.scope;
+    Extras extras = head.extras;
+    AggregateFormat format = head.format;
     Features.read(
         exchange,
-        windows.count(),
+        head.windows.count(),
         scope.tags(),
         features ->
-            new AggregateQuery(dataset, scope.of(features), windows, extras, format)
+            new AggregateQuery(
+                    parameters.dataset(),
+                    scope.of(features),
+                    Windows.parse(parameters, nowMillis),
+                    extras,
+                    format)
                 .serve(exchange, service));
   }
 

@@ -36,7 +36,7 @@ final class Routes {
     Route.Endpoint regions =
         (exchange, parameters) -> {
           exchange.timeWith(shared.meters.aggregateNanos);
-          AggregateQuery.parse(exchange, service, parameters).serveBody(exchange, service);
+          AggregateQuery.serveBody(exchange, service, parameters);
         };
     Route.Endpoint grid =
         (exchange, parameters) -> {

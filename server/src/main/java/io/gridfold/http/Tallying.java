@@ -62,7 +62,7 @@ final class Tallying {
     this.done = done;
     edges = windows.edges();
     groups = scope.features() instanceof Features features ? features.groups : null;
-    IntStream.range(0, places.size())
+    IntStream.range(0, windows.count() == 0 ? 0 : places.size())
         .boxed()
         .sorted(Comparator.comparingInt(this::partOf))
         .forEach(left::add);

@@ -44,6 +44,14 @@ class RequestMemoryTest {
     return POINT.replace("%s", id);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"with=sensors", "percentiles=85"})
+  void anEmptySeriesHasNothingToAddUp(String extra) {
+    String series = "from=1799136000000&to=1799136000000&step=1m&" + extra;
+    assertEquals(0, node.get(SPEED + "/aggregate?" + series).ok().required("windows").size());
+    assertEquals(200, post(series, point("a")).status());
+  }
+
   @Test
   void aCsvReplyLeasesItsIdForEveryLine() {
     post(SERIES + "&format=csv", point("x".repeat(10_000))).refused(413, "--memory");
