@@ -87,6 +87,14 @@ function showSummary(status) {
 
 /** @param {Status} status */
 function showNodes(status) {
+  /**
+   * The status has zeros for a node that the leader has not heard from.
+   * @type {(node: NodeStatus, text: string) => string}
+   */
+  const heard = (node, text) =>
+    node.health === "up" || (node.free_bytes > 0 && MOODS.get(node.health) !== "bad")
+      ? known(status, text)
+      : "unknown";
   fillTable("nodes", status.nodes, {
     Node: (node) => (node.name === status.node ? `${node.name} (this one)` : node.name),
     Health: (node) => {
@@ -94,11 +102,11 @@ function showNodes(status) {
       return make("span", `chip ${MOODS.get(health) ?? "warn"}`, health.replace("_", " "));
     },
     Ledger: (node) => (node.ledger === "none" ? "" : status.fresh ? node.ledger : "member"),
-    "Merge lag": (node) => known(status, `${figure(node.merge_lag_ms)} ms`),
-    Tiles: (node) => known(status, figure(node.tiles)),
-    Readings: (node) => known(status, figure(node.tile_rows)),
-    Sealed: (node) => known(status, bytes(node.sealed_bytes)),
-    "Free disk": (node) => known(status, bytes(node.free_bytes)),
+    "Merge lag": (node) => heard(node, `${figure(node.merge_lag_ms)} ms`),
+    Tiles: (node) => heard(node, figure(node.tiles)),
+    Readings: (node) => heard(node, figure(node.tile_rows)),
+    Sealed: (node) => heard(node, bytes(node.sealed_bytes)),
+    "Free disk": (node) => heard(node, bytes(node.free_bytes)),
     Machine: (node) => (node.zone ? `${node.machine} in ${node.zone}` : node.machine),
     Address: (node) => node.url,
   });

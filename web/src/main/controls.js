@@ -15,6 +15,9 @@ const HOUR_MILLIS = 3_600_000;
 /** The filter starts on the usual one, which leaves out parked cars. */
 const MOVING = "3,";
 
+/** @type {{name: string, tags?: import("./tag-filter.js").Tags}[]} As they were last listed. */
+let datasets = [];
+
 export function showControls() {
   for (const view of ["map", "cluster"]) {
     const tab = element(`tab-${view}`);
@@ -22,7 +25,6 @@ export function showControls() {
     follow(["view"], () => tab.setAttribute("aria-current", String(state.view === view)));
   }
   field("dataset").addEventListener("change", () => {
-    offerTags({});
     const time = pageChoseTime() && { range: "", from: "", to: "" };
     go({ dataset: field("dataset").value, map: "", values: "", where: "", scale: "", ...time });
   });
@@ -31,6 +33,7 @@ export function showControls() {
     go({ colour, scale: [colour, state.colour].includes("count") ? "" : state.scale });
   });
   follow(["colour"], () => (field("colour").value = state.colour));
+  follow(["dataset"], showDataset);
   follow(["view", "dataset"], (signal) => {
     if (state.view !== "map") return;
     void keepFresh("datasets", state.dataset ? 10_000 : 2000, signal, async (fresh) => {
@@ -141,21 +144,27 @@ function localTime(instant) {
 /** @param {AbortSignal} signal */
 async function listDatasets(signal) {
   await permit();
-  const catalog =
-    /** @type {{datasets: {name: string, tags?: import("./tag-filter.js").Tags}[]}} */ (
-      await ask("v1/datasets", {}, signal)
-    );
-  const names = catalog.datasets.map((dataset) => dataset.name).sort();
+  ({ datasets } = /** @type {{datasets: typeof datasets}} */ (
+    await ask("v1/datasets", {}, signal)
+  ));
+  if (!state.dataset) {
+    const names = datasetNames();
+    element("notice").hidden = names.length > 0;
+    setText(element("notice"), "No readings yet. The first write creates a dataset.");
+    update({ dataset: names.includes("speed") ? "speed" : (names[0] ?? "") });
+  }
+  showDataset();
+}
+
+const datasetNames = () => datasets.map(({ name }) => name).sort();
+
+function showDataset() {
+  const names = datasetNames();
   if (state.dataset && !names.includes(state.dataset)) names.push(state.dataset);
   const select = field("dataset");
   if (select.textContent !== names.join("")) {
     select.replaceChildren(...names.map((name) => new Option(name)));
   }
-  if (!state.dataset) {
-    element("notice").hidden = names.length > 0;
-    setText(element("notice"), "No readings yet. The first write creates a dataset.");
-    update({ dataset: names.includes("speed") ? "speed" : (names[0] ?? "") });
-  }
   select.value = state.dataset;
-  offerTags(catalog.datasets.find(({ name }) => name === state.dataset)?.tags ?? {});
+  offerTags(datasets.find(({ name }) => name === state.dataset)?.tags ?? {});
 }

@@ -77,7 +77,6 @@ export function showDistricts(map) {
   follow(["file"], () => {
     const file = chosenFile();
     element("districts").hidden = !file;
-    element("districts-title").textContent = file?.name ?? "";
     group.clearLayers();
     pointed = -1;
     describe();
@@ -94,15 +93,21 @@ export function showDistricts(map) {
   follow(["district", "colour", "scale"], paint);
   map.on("zoomend", paint);
 
-  follow(["view", "file", "where", ...READINGS], async (signal) => {
+  follow(["view", "file", "where", ...READINGS], (signal) => {
     const file = chosenFile();
     if (!file || !state.dataset || state.view !== "map") return;
-    const body = await geoJsonBody(file.districts.map(({ feature }) => feature));
-    if (signal.aborted) return;
-    const periodMillis = PERIOD_MILLIS + body.size / BYTES_A_MILLI;
-    element("districts-note").textContent =
-      `${figure(file.districts.length)} in all, renewed every ${Math.round(periodMillis / 1000)} s. ${file.note}`;
-    void keepFresh("districts", periodMillis, signal, async (fresh) => {
+    element("districts-title").textContent = [file.name, state.where].filter(Boolean).join(" · ");
+    const packed = geoJsonBody(file.districts.map(({ feature }) => feature));
+    const period = packed.then(({ size }) => {
+      const millis = PERIOD_MILLIS + size / BYTES_A_MILLI;
+      if (!signal.aborted) {
+        element("districts-note").textContent =
+          `${figure(file.districts.length)} in all, renewed every ${Math.round(millis / 1000)} s. ${file.note}`;
+      }
+      return millis;
+    });
+    void keepFresh("districts", period, signal, async (fresh) => {
+      const body = await packed;
       const query = { ...timeBounds(), ...valueBounds(), where: state.where };
       figures = (await aggregate(state.dataset, { body }, query, signal)).map(([all]) => all);
       paint();

@@ -27,15 +27,16 @@ let trouble = "";
  * Runs a task again and again until the signal ends it. Trouble that the page is in lasts until the
  * task has an answer. A tab that nobody sees asks nothing.
  * @param {string} part
- * @param {number} periodMillis
+ * @param {number | Promise<number>} period in milliseconds
  * @param {AbortSignal} signal
  * @param {(fresh: () => void) => Promise<void>} task reports each fresh answer
  */
-export async function keepFresh(part, periodMillis, signal, task) {
+export async function keepFresh(part, period, signal, task) {
   const source = { part, answered: false, dueAt: Date.now(), failure: trouble };
   sources.add(source);
   signal.addEventListener("abort", () => sources.delete(source));
   show();
+  const periodMillis = await period;
   while (!signal.aborted) {
     if (document.hidden) {
       Object.assign(source, { answered: false, dueAt: Infinity });

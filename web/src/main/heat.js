@@ -27,7 +27,7 @@ export function showHeat(map) {
     hideLegend();
     if (state.dataset) element("notice").hidden = true;
   });
-  follow(["view", ...READINGS, "file", "colour", "scale", "map"], (signal) => {
+  follow(["view", ...READINGS, "file", "where", "colour", "scale", "map"], (signal) => {
     if (state.view !== "map" || !state.dataset || chosenFile()) return;
     void keepFresh("heat", PERIOD_MILLIS, signal, async (fresh) => {
       const patches = await fetchFrame(map, signal);

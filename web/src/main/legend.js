@@ -1,5 +1,6 @@
 // Explains the colours, and lets one fix their ends.
 import { colourScale, fixedEnds, measure } from "./colours.js";
+import { chosenFile } from "./district-file.js";
 import { element, field, setField, setText } from "./dom.js";
 import { rangeEnd, valueRange } from "./format.js";
 import { follow, go, state, valueBounds } from "./state.js";
@@ -19,9 +20,12 @@ export function showLegend(shown) {
   const { low, high, stops, colourOf } = colourScale(shown);
   ends = { low, high };
   element("legend").hidden = shown.length === 0;
+  const tags = state.where && (chosenFile() ? state.where : "all tags");
   setText(
     element("legend-title"),
-    [`${TITLES[measure()]} ${state.dataset}`, valueRange(valueBounds())].filter(Boolean).join(", "),
+    [`${TITLES[measure()]} ${state.dataset}`, valueRange(valueBounds()), tags]
+      .filter(Boolean)
+      .join(", "),
   );
   element("legend-ramp").style.background = `linear-gradient(to right, ${stops.join()})`;
   setText(element("legend-low"), rangeEnd(low, high - low));

@@ -5,6 +5,7 @@ import { element, field, setText } from "./dom.js";
 import { figure, valueRange } from "./format.js";
 import { keepFresh } from "./freshness.js";
 import { clearChart, regionChart } from "./region-chart.js";
+import { clearSensors, sensorFigures } from "./region-sensors.js";
 import { series } from "./series.js";
 import { choiceOf, chosenShape, KINDS, NO_REGION, placeOf, sizeOf } from "./shapes.js";
 import {
@@ -17,16 +18,11 @@ import {
   timeBounds,
   valueBounds,
 } from "./state.js";
-import { hasTags } from "./tag-filter.js";
 
 const FIXED_PERIOD_MILLIS = 10_000;
 
-/** Sensors take a scan, so they are counted less often, and only among so many readings. */
-const SENSORS_PERIOD_MILLIS = 5000;
-const MOST_READINGS_BY_SENSOR = 2_000_000;
-
 export function showRegionPanel() {
-  follow(["view", ...READINGS, ...KINDS, "where", "file", "district"], async (signal) => {
+  follow(["view", ...READINGS, ...KINDS, "where", "file", "district"], (signal) => {
     const [shape, district] = [chosenShape(), chosenDistrict()];
     const region = shape ?? district;
     element("region").hidden = !region || !state.dataset;
@@ -45,25 +41,15 @@ export function showRegionPanel() {
     showRefusal("");
     showFigures(undefined);
     clearChart();
-    element("region-cars").hidden = true;
-    /** @type {import("./api.js").Place} */
-    const outline =
-      "kind" in region ? await placeOf(region) : { body: await geoJsonBody([region.feature]) };
-    if (signal.aborted) return;
-    const place = { ...outline, query: { ...outline.query, where: state.where } };
-    const showSensors = sensorFigures(place, signal);
+    clearSensors();
+    const renewal = renewalOf(region, signal);
     const seconds = LIVE_SECONDS.get(range());
-    const showChart = regionChart(place, signal);
-    const task = async () => {
-      const [total] = await series(place, timeBounds(), signal);
-      showFigures(total);
-      if (total) await Promise.all([showChart(total), showSensors(total)]);
-    };
     const periodMillis = seconds
       ? 1000 * Math.min(Math.ceil(seconds / 600), 15)
       : FIXED_PERIOD_MILLIS;
     void keepFresh("region", periodMillis, signal, async (fresh) => {
-      showRefusal(await task().then(() => "", causeIfForbidden));
+      const renew = await renewal;
+      showRefusal(await renew().then(() => "", causeIfForbidden));
       fresh();
     });
   });
@@ -82,30 +68,20 @@ export function showRegionPanel() {
 }
 
 /**
- * @param {import("./api.js").Place} place
+ * @param {import("./shapes.js").Shape | import("./district-file.js").District} region
  * @param {AbortSignal} signal
- * @returns {(total: import("./api.js").Window) => Promise<void>}
  */
-function sensorFigures(place, signal) {
-  let dueAt = 0;
-  return async ({ count }) => {
-    const shown = hasTags() && count <= MOST_READINGS_BY_SENSOR;
-    if (shown && Date.now() >= dueAt) {
-      const [all] = await series(place, { ...timeBounds(), with: "sensors" }, signal).catch(
-        noneIfTooLarge,
-      );
-      dueAt = Date.now() + SENSORS_PERIOD_MILLIS;
-      setText(element("region-sensors"), figure(all?.sensors ?? null));
-      setText(element("region-median"), figure(all?.sensor_median ?? null));
-    }
-    element("region-cars").hidden = !shown;
+async function renewalOf(region, signal) {
+  /** @type {import("./api.js").Place} */
+  const outline =
+    "kind" in region ? await placeOf(region) : { body: await geoJsonBody([region.feature]) };
+  const place = { ...outline, query: { ...outline.query, where: state.where } };
+  const [showSensors, showChart] = [sensorFigures(place, signal), regionChart(place, signal)];
+  return async () => {
+    const [total] = await series(place, timeBounds(), signal);
+    showFigures(total);
+    if (total) await Promise.all([showChart(total), showSensors(total)]);
   };
-}
-
-/** @param {unknown} error */
-function noneIfTooLarge(error) {
-  if (error instanceof Refusal && error.status === 413) return [];
-  throw error;
 }
 
 /** @param {unknown} error */

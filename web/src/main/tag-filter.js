@@ -26,40 +26,63 @@ export const hasTags = () => Object.keys(declared).length > 0;
 export function offerTags(tags) {
   if (JSON.stringify(tags) === JSON.stringify(declared)) return;
   declared = tags;
-  element("tags").replaceChildren(
-    ...Object.entries(tags).map(([tag, kind]) => {
-      const select = Object.assign(document.createElement("select"), { name: tag });
-      select.append(new Option("Any", ""), ...optionsOf(kind), new Option("None", "null"));
-      return make("label", "", make("span", "", tag), select);
-    }),
-  );
+  element("tags").replaceChildren();
   show();
 }
 
 /**
- * Each direction is a quarter of the circle.
- * @param {"angle" | string[]} kind
+ * Each direction is a quarter of the circle. A link may name a tag that the dataset lacks.
+ * @param {string} tag
  */
-function optionsOf(kind) {
-  return kind === "angle"
-    ? DIRECTIONS.map((name, i) => new Option(name, `${(45 * i + 315) % 360}..${45 * i + 45}`))
-    : kind.map((name) => new Option(name));
+function optionsOf(tag) {
+  const kind = Object.hasOwn(declared, tag) ? declared[tag] : undefined;
+  if (!kind) return [];
+  /** @type {(label: string, choice: string) => HTMLOptionElement} */
+  const option = (label, choice) => new Option(label, `${tag}:${choice}`);
+  return [
+    ...(kind === "angle"
+      ? DIRECTIONS.map((name, i) => option(name, `${(45 * i + 315) % 360}..${45 * i + 45}`))
+      : kind.map((name) => option(name, name))),
+    option("None", "null"),
+  ];
 }
 
 const selects = () => [...element("tags").querySelectorAll("select")];
 
+/** @param {string} term */
+const tagOf = (term) => term.replace(/:.*/, "");
+
+/** Every term shows, and stays until its own selector is changed. */
 function show() {
-  element("tags").hidden = !hasTags() || !(state.file || KINDS.some((kind) => state[kind]));
-  const terms = state.where.split(",").map((term) => term.split(":"));
+  const terms = state.where.split(",").filter(Boolean);
+  const tags = [...new Set([...Object.keys(declared), ...terms.map(tagOf)])];
+  element("tags").hidden = tags.length === 0 || !(state.file || KINDS.some((kind) => state[kind]));
   for (const select of selects()) {
-    select.value = terms.find(([tag]) => tag === select.name)?.[1] ?? "";
+    if (!tags.includes(select.name)) select.parentElement?.remove();
   }
+  for (const tag of tags) {
+    const select = selects().find(({ name }) => name === tag) ?? addSelect(tag);
+    const chosen = terms.filter((term) => tagOf(term) === tag).join();
+    const options = [new Option("Any", ""), ...optionsOf(tag)];
+    if (!options.some(({ value }) => value === chosen)) {
+      options.push(new Option(chosen.replace(`${tag}:`, ""), chosen));
+    }
+    select.replaceChildren(...options);
+    select.value = chosen;
+  }
+}
+
+/** @param {string} tag */
+function addSelect(tag) {
+  const select = Object.assign(document.createElement("select"), { name: tag });
+  element("tags").append(make("label", "", make("span", "", tag), select));
+  return select;
 }
 
 export function showTagFilter() {
   element("tags").addEventListener("change", () => {
     const chosen = selects().filter(({ value }) => value);
-    go({ where: chosen.map(({ name, value }) => `${name}:${value}`).join() });
+    go({ where: chosen.map(({ value }) => value).join() });
   });
   follow(["where", "file", ...KINDS], show);
 }

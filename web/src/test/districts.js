@@ -42,7 +42,7 @@ const FEATURES = [
 ];
 
 /** @type {(page: Page, text: string) => Promise<void>} */
-async function drop(page, text) {
+export async function drop(page, text) {
   const dataTransfer = await page.evaluateHandle((text) => {
     const transfer = new DataTransfer();
     transfer.items.add(new File([text], "wards.geojson"));

@@ -6,6 +6,7 @@ import { testDistricts } from "./districts.js";
 import { testFreshness } from "./freshness.js";
 import { testHandling } from "./handling.js";
 import { testHeat } from "./heat.js";
+import { testLabels } from "./labels.js";
 import { testOrigins } from "./origins.js";
 import { testRegions } from "./regions.js";
 import { testTime } from "./time.js";
@@ -43,6 +44,7 @@ void describe("side by side", { concurrency: Math.min(availableParallelism(), 6)
   testTokens();
   testRegions();
   testDistricts();
+  testLabels();
   testHeat();
   testTime();
   testHandling();

@@ -1,0 +1,139 @@
+// Each figure stands under its own dataset and filter, and no filter is a dead end.
+import assert from "node:assert/strict";
+import { drop } from "./districts.js";
+import { linked, pageTest, shows, url } from "./site.js";
+
+/** @typedef {import("./site.js").Page} Page */
+
+/**
+ * Makes a dataset with four tagged readings, and gives a link to a circle around them.
+ * @param {string} dataset
+ */
+async function tagged(dataset) {
+  const at = `${url}/v1/datasets/${dataset}`;
+  const tags = '{"heading": "angle", "class": ["car", "truck"]}';
+  assert.ok((await fetch(`${at}/tags`, { method: "PUT", body: tags })).ok);
+  const rows = ["a,10,0,car", "b,20,0,truck", "c,110,180,car", "d,80,180,truck"].map(
+    (row) => `${row},${Date.now() - 1000},50,10\n`,
+  );
+  const stored = await fetch(`${at}/readings`, {
+    method: "POST",
+    headers: { "Content-Type": "text/csv" },
+    body: `sensor,value,heading,class,time,lat,lon\n${rows.join("")}`,
+  });
+  assert.ok(stored.ok);
+  return `${url}/#dataset=${dataset}&range=1h&map=13,50,10&circle=10,50,500`;
+}
+
+/** @param {string} [where] */
+const road = (where) =>
+  JSON.stringify({
+    type: "Feature",
+    properties: { name: "Main", where },
+    geometry: { type: "Point", coordinates: [10, 50] },
+  });
+
+/**
+ * Changes the node's answers on their way to the page.
+ * @type {(page: Page, address: RegExp, change: (text: string) => string) => Promise<unknown>}
+ */
+const rewrite = (page, address, change) =>
+  page.route(address, async (route) => {
+    const body = change(await (await fetch(route.request().url())).text());
+    await route.fulfill({ body }).catch(() => {});
+  });
+
+export function testLabels() {
+  pageTest("a link's filter shows, and the rest stays when one tag changes", async (visit) => {
+    const page = await visit(`${await tagged("arcs")}&where=class:car|truck,heading:350..10`);
+    await shows(page, "#region-avg", /^15$/);
+    await page.selectOption("#tags [name=class]", "truck");
+    assert.equal(linked(page, "where"), "heading:350..10,class:truck");
+    assert.equal(await page.textContent("#tags [name=heading] :checked"), "350..10");
+    await shows(page, "#region-avg", /^20$/);
+  });
+
+  pageTest("a link's tag that the dataset lacks can be cleared", async (visit) => {
+    const page = await visit(`${await tagged("lacking")}&where=lane:left`);
+    await shows(page, "#stale", "lane");
+    await page.selectOption("#tags [name=lane]", "Any");
+    await shows(page, "#region-count", /^4$/);
+    await shows(page, "#freshness", "Live");
+  });
+
+  pageTest("the legend and the ranking say which tags they have", async (visit) => {
+    const page = await visit(`${await tagged("legends")}&where=class:truck`);
+    await shows(page, "#legend-title", "all tags");
+    await drop(page, road());
+    await shows(page, "#ranking", "Main2 readings50");
+    await shows(page, "#legend-title", "class:truck");
+    await shows(page, "#districts-title", "class:truck");
+  });
+
+  pageTest("a feature's own filter is shown, or refused as the API does", async (visit) => {
+    const page = await visit(await tagged("own"));
+    await page.waitForSelector("#tags select");
+    await drop(page, road("class=truck"));
+    await shows(page, "#problem", "class=truck");
+    await drop(page, road("class:truck"));
+    await shows(page, "#ranking", "Main (class:truck)2 readings50");
+  });
+
+  pageTest("sensors never outnumber the readings beside them", async (visit) => {
+    const link = await tagged("leaving");
+    const page = await visit("about:blank");
+    await page.clock.setFixedTime(Date.now());
+    await page.goto(link.replace("1h", "10m"));
+    await shows(page, "#region-sensors", /^4$/);
+    await rewrite(page, /leaving\/aggregate/, (text) =>
+      text.replaceAll(/"(count|sensors)":4/g, '"$1":0'),
+    );
+    await shows(page, "#region-count", /^0$/);
+    assert.doesNotMatch(await page.innerText("#region-answer"), /Sensors\s*4/i);
+    await shows(page, "#region-sensors", /^0$/);
+  });
+
+  pageTest("a region says why it has no sensors", async (visit) => {
+    const page = await visit(await tagged("crowded"));
+    await rewrite(page, /crowded\/aggregate/, (text) =>
+      text.replaceAll('"count":4', '"count":3e6'),
+    );
+    await shows(page, "#region-answer", "Sensors are not counted: the region has over");
+  });
+
+  pageTest("Back brings a dataset's name and tags with its figures", async (visit) => {
+    const page = await visit(await tagged("before"));
+    await page.selectOption("#dataset", "speed");
+    await shows(page, "#region-title", "speed");
+    await page.route("**/v1/datasets", () => {});
+    await page.goBack();
+    await shows(page, "#region-count", /^4$/);
+    assert.equal(await page.inputValue("#dataset"), "before");
+    assert.ok(await page.isVisible("#tags [name=class]"));
+  });
+
+  pageTest("the red bar outlasts a change of tag", async (visit) => {
+    const page = await visit((await tagged("outage")).replace(/&circle.*/, ""));
+    await shows(page, "#legend-title", "outage");
+    await drop(page, road());
+    await shows(page, "#ranking", "4 readings");
+    await page.route(/outage\/aggregate/, (route) => route.abort());
+    await shows(page, "#stale", "does not answer");
+    await page.route(/outage\/aggregate/, () => {});
+    await page.waitForRequest(/outage\/aggregate/);
+    const asked = page.waitForRequest(/truck/);
+    await page.selectOption("#tags [name=class]", "truck");
+    await asked;
+    assert.equal(await page.textContent("#freshness"), "Not fresh");
+  });
+
+  pageTest("a node that the leader has not heard from has no figures", async (visit) => {
+    const page = await visit(`${url}/#view=cluster`);
+    await rewrite(page, /v1\/status/, (text) => {
+      const status = JSON.parse(text);
+      Object.assign(status.nodes[0], { health: "down", tiles: 0, free_bytes: 0 });
+      return JSON.stringify(status);
+    });
+    await shows(page, "#nodes tr:has(.bad)", "unknown".repeat(5));
+  });
+}
