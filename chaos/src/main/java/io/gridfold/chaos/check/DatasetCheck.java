@@ -7,6 +7,7 @@ import io.gridfold.chaos.fleet.Fleet;
 import io.gridfold.chaos.history.Call;
 import io.gridfold.chaos.history.Event.Listing;
 import io.gridfold.chaos.history.Event.Read;
+import io.gridfold.chaos.history.Narrowing;
 import io.gridfold.chaos.history.Promise;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -17,6 +18,7 @@ import java.util.stream.LongStream;
 record DatasetCheck(
     String dataset, Fleet fleet, List<Era> eras, Horizons horizons, Verdict verdict) {
   static final String EXPLAINED = "answers that equal the oracle's";
+  static final String FILTERED = "answers that equal the oracle's, with a filter on tags";
   static final String UNDECIDED = "answers left undecided";
 
   void checkExistence(List<Read> reads, List<Listing> listings, CutOrder order) {
@@ -98,6 +100,9 @@ record DatasetCheck(
         };
     if (rulings.stream().anyMatch(Explained.class::isInstance)) {
       verdict.count(EXPLAINED, 1);
+      if (read.query().narrowing() instanceof Narrowing narrowing && narrowing.where() != null) {
+        verdict.count(FILTERED, 1);
+      }
       verdict.kept(special);
     } else if (horizonsFor(read).length == 1
         && !rulings.isEmpty()

@@ -158,7 +158,7 @@ final class EraJudge {
           if (claim
               .probes()
               .get(p)
-              .contains(row.lonE7(), row.latE7(), row.timeMs(), row.valueE6())) {
+              .contains(row.lonE7(), row.latE7(), row.timeMs(), row.valueE6(), row.tags())) {
             tallies[p].add(row);
           }
         }

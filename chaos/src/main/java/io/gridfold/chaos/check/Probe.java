@@ -1,6 +1,7 @@
 package io.gridfold.chaos.check;
 
 import io.gridfold.chaos.fleet.Box;
+import io.gridfold.chaos.fleet.Tags;
 import io.gridfold.chaos.history.Event.Read;
 import io.gridfold.chaos.history.Narrowing;
 import io.gridfold.chaos.history.Part;
@@ -78,10 +79,10 @@ record Probe(
         : (int) (low + Math.ceilDiv(((long) high - low) * index, (long) cells));
   }
 
-  boolean contains(int lonE7, int latE7, long timeMs, long valueE6) {
+  boolean contains(int lonE7, int latE7, long timeMs, long valueE6, Tags tags) {
     return box.contains(lonE7, latE7)
         && timeMs >= fromMs
         && timeMs < toMs
-        && (narrowing == null || narrowing.keeps(lonE7, latE7, valueE6));
+        && (narrowing == null || narrowing.keeps(lonE7, latE7, valueE6, tags));
   }
 }

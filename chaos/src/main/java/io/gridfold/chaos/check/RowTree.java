@@ -2,6 +2,7 @@ package io.gridfold.chaos.check;
 
 import io.gridfold.chaos.fleet.Box;
 import io.gridfold.chaos.fleet.Row;
+import io.gridfold.chaos.fleet.Tags;
 import io.gridfold.chaos.history.Tally;
 import java.util.Arrays;
 
@@ -19,7 +20,8 @@ final class RowTree {
   private static final int CUT = 3;
   private static final int VALUE = 4;
   private static final int FINGERPRINT = 5;
-  private static final int WIDTH = 6;
+  private static final int TAGS = 6;
+  private static final int WIDTH = 7;
 
   /** Collects rows, each with the cut from which it counts. */
   static final class Builder {
@@ -36,6 +38,7 @@ final class RowTree {
       rows[end + CUT] = cut;
       rows[end + VALUE] = row.valueE6();
       rows[end + FINGERPRINT] = row.fingerprint();
+      rows[end + TAGS] = row.tags().code();
       end += WIDTH;
     }
 
@@ -103,7 +106,11 @@ final class RowTree {
       for (int at = node.from; at < node.to; at += WIDTH) {
         if (rows[at + CUT] <= cut
             && probe.contains(
-                (int) rows[at + LON], (int) rows[at + LAT], rows[at + TIME], rows[at + VALUE])) {
+                (int) rows[at + LON],
+                (int) rows[at + LAT],
+                rows[at + TIME],
+                rows[at + VALUE],
+                Tags.ofCode((int) rows[at + TAGS]))) {
           sum.add(rows[at + VALUE], rows[at + FINGERPRINT]);
         }
       }

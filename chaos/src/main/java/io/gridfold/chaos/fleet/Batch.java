@@ -10,6 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param awkward whether it favours poles, the antimeridian, round positions, huge values and old
  *     dates over city traffic
  * @param crowd where part of its city traffic is, if anywhere
+ * @param tagged whether its readings have tags
  */
 public record Batch(
-    String dataset, int id, long timeMs, int rows, boolean awkward, @Nullable Crowd crowd) {}
+    String dataset,
+    int id,
+    long timeMs,
+    int rows,
+    boolean awkward,
+    @Nullable Crowd crowd,
+    boolean tagged) {}

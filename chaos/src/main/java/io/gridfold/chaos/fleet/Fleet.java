@@ -67,6 +67,9 @@ public final class Fleet {
         rows.add(traffic(car, batch.timeMs(), random));
       }
     }
+    if (batch.tagged()) {
+      rows.replaceAll(row -> row.with(Tags.draw(new SplittableRandom(row.fingerprint()))));
+    }
     return rows;
   }
 

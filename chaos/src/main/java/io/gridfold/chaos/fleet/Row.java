@@ -5,10 +5,18 @@ package io.gridfold.chaos.fleet;
  *
  * @param sensor a car's number, or the complement of a batch's id for that batch's beacon
  */
-public record Row(long sensor, long timeMs, int latE7, int lonE7, long valueE6) {
+public record Row(long sensor, long timeMs, int latE7, int lonE7, long valueE6, Tags tags) {
   private static final String CAR = "car-";
   private static final String BEACON = "batch-";
   private static final long FIRST_CAR = 1_000_000_000_000L;
+
+  public Row(long sensor, long timeMs, int latE7, int lonE7, long valueE6) {
+    this(sensor, timeMs, latE7, lonE7, valueE6, Tags.NONE);
+  }
+
+  public Row with(Tags other) {
+    return new Row(sensor, timeMs, latE7, lonE7, valueE6, other);
+  }
 
   public boolean isBeacon() {
     return sensor < 0;
@@ -29,9 +37,9 @@ public record Row(long sensor, long timeMs, int latE7, int lonE7, long valueE6) 
     throw new IllegalArgumentException("no client sent the sensor " + name);
   }
 
-  /** A hash of all five fields. Its sum over a set of rows stands for the set. */
+  /** A hash of all five fields and the tags. Its sum over a set of rows stands for the set. */
   public long fingerprint() {
-    return mix(mix(mix(mix(mix(sensor) + timeMs) + latE7) + lonE7) + valueE6);
+    return mix(mix(mix(mix(mix(mix(sensor) + timeMs) + latE7) + lonE7) + valueE6) + tags.code());
   }
 
   static long mix(long bits) {

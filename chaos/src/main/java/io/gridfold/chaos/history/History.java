@@ -20,7 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A record being written, as gzipped lines of JSON, and the run's clock. Any thread may add. */
 public final class History implements Closeable {
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
   private static final JsonMapper JSON = new JsonMapper();
 

@@ -1,13 +1,18 @@
 package io.gridfold.chaos.history;
 
 import io.gridfold.chaos.fleet.Outline;
+import io.gridfold.chaos.fleet.Tags;
 import org.jspecify.annotations.Nullable;
 
-/** Which of the readings in a query's box count: those in a region, and in a range of values. */
-public record Narrowing(@Nullable Outline outline, long minE6, long maxE6) {
-  public boolean keeps(int lonE7, int latE7, long valueE6) {
+/**
+ * Which of the readings in a query's box count: those in a region and a range of values, and with
+ * some tags.
+ */
+public record Narrowing(@Nullable Outline outline, long minE6, long maxE6, @Nullable Where where) {
+  public boolean keeps(int lonE7, int latE7, long valueE6, Tags tags) {
     return valueE6 >= minE6
         && valueE6 <= maxE6
+        && (where == null || where.keeps(tags))
         && (outline == null || outline.contains(lonE7, latE7));
   }
 }

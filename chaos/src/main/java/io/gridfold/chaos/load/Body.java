@@ -3,6 +3,7 @@ package io.gridfold.chaos.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridfold.chaos.fleet.Row;
+import io.gridfold.chaos.fleet.Tags;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +15,7 @@ import java.util.zip.GZIPOutputStream;
 
 /** The spellings of a write. A retry may take another, and must still be the same readings. */
 enum Body {
-  CSV("text/csv", "sensor,time,lat,lon,value\n", "\n", "\n"),
+  CSV("text/csv", "\n", "\n", "\n"),
   NDJSON("application/x-ndjson", "", "\n", "\n"),
   JSON("application/json", "[", ",", "]");
 
@@ -42,8 +43,14 @@ enum Body {
     return index + (this == CSV ? 2 : 1);
   }
 
+  static String header(boolean tagged) {
+    return "sensor,time,lat,lon,value" + (tagged ? ",heading,kind" : "");
+  }
+
   byte[] encode(List<Row> rows, boolean rfc3339) {
-    var text = new StringBuilder(rows.size() * 80).append(head);
+    boolean tagged = rows.stream().anyMatch(row -> !row.tags().equals(Tags.NONE));
+    var text =
+        new StringBuilder(rows.size() * 80).append(this == CSV ? header(tagged) : "").append(head);
     for (int i = 0; i < rows.size(); i++) {
       Row row = rows.get(i);
       String time =
@@ -51,15 +58,32 @@ enum Body {
       String lat = decimal(row.latE7(), 7);
       String lon = decimal(row.lonE7(), 7);
       String value = decimal(row.valueE6(), 6);
+      String tags = tagged ? spell(row.tags()) : "";
       text.append(
               this == CSV
-                  ? String.join(",", row.sensorName(), time, lat, lon, value)
-                  : "{\"sensor\":\"%s\",\"time\":%s,\"lat\":%s,\"lon\":%s,\"value\":%s}"
+                  ? String.join(",", row.sensorName(), time, lat, lon, value) + tags
+                  : "{\"sensor\":\"%s\",\"time\":%s,\"lat\":%s,\"lon\":%s,\"value\":%s%s}"
                       .formatted(
-                          row.sensorName(), rfc3339 ? '"' + time + '"' : time, lat, lon, value))
+                          row.sensorName(),
+                          rfc3339 ? '"' + time + '"' : time,
+                          lat,
+                          lon,
+                          value,
+                          tags))
           .append(i == rows.size() - 1 ? tail : separator);
     }
     return text.toString().getBytes(UTF_8);
+  }
+
+  /** In JSON a null heading is spelt out, and a null kind is left out. */
+  private String spell(Tags tags) {
+    String heading = tags.heading() == Tags.NULL ? "" : Integer.toString(tags.heading());
+    String kind = tags.kind() == Tags.NULL ? "" : Tags.KINDS.get(tags.kind());
+    return this == CSV
+        ? "," + heading + "," + kind
+        : ",\"heading\":"
+            + (heading.isEmpty() ? "null" : heading)
+            + (kind.isEmpty() ? "" : ",\"kind\":\"" + kind + '"');
   }
 
   static String decimal(long scaled, int places) {

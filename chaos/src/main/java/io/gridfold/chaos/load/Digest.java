@@ -1,6 +1,7 @@
 package io.gridfold.chaos.load;
 
 import io.gridfold.chaos.fleet.Row;
+import io.gridfold.chaos.fleet.Tags;
 import io.gridfold.chaos.history.Call;
 import io.gridfold.chaos.history.Event;
 import io.gridfold.chaos.history.Part;
@@ -10,18 +11,27 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Boils streamed readings down to their tally and their beacons. Owned by the reading thread. */
 final class Digest {
-  static final String HEADER = "sensor,time,lat,lon,value";
 
   private final Tally tally = new Tally();
   private final BitSet beacons = new BitSet();
 
+  private boolean tagged;
+
+  void begin(@Nullable String header) {
+    tagged = Body.header(true).equals(header);
+    if (!Body.header(tagged).equals(header)) {
+      throw new IllegalArgumentException("an export began with " + header);
+    }
+  }
+
   /** Takes a line of CSV. No sensor that was sent needs quotes. */
   void add(String line) {
     String[] fields = line.split(",", -1);
-    if (fields.length != 5) {
+    if (fields.length != (tagged ? 7 : 5)) {
       throw new IllegalArgumentException("not a reading: " + line);
     }
     var row =
@@ -30,7 +40,8 @@ final class Digest {
             Replies.millis(fields[1]),
             Math.toIntExact(scaled(fields[2], 7)),
             Math.toIntExact(scaled(fields[3], 7)),
-            scaled(fields[4], 6));
+            scaled(fields[4], 6),
+            tagged ? Tags.parse(fields[5], fields[6]) : Tags.NONE);
     tally.add(row);
     if (row.isBeacon()) {
       beacons.set(Math.toIntExact(~row.sensor()));

@@ -5,8 +5,10 @@ import static io.gridfold.chaos.fleet.Box.DEGREE;
 import io.gridfold.chaos.fleet.Box;
 import io.gridfold.chaos.fleet.Fleet;
 import io.gridfold.chaos.fleet.Outline;
+import io.gridfold.chaos.fleet.Tags;
 import io.gridfold.chaos.history.Narrowing;
 import io.gridfold.chaos.history.Query;
+import io.gridfold.chaos.history.Where;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -40,23 +42,35 @@ final class Narrowings {
     var queries = new ArrayList<Query>();
     for (int left = random.nextInt(1, random.nextInt(20) == 0 ? 40 : 5); left > 0; left--) {
       Outline outline = awkward ? roundOutline(2, random) : ring(query.box(), random);
-      queries.add(query.narrowed(new Narrowing(outline, values.minE6(), values.maxE6())));
+      queries.add(query.narrowed(new Narrowing(outline, values.minE6(), values.maxE6(), null)));
     }
     return queries;
+  }
+
+  /** Adds a filter on the heading, the kind or both. */
+  static Query byTags(Query query, SplittableRandom random) {
+    int from = 45 * random.nextInt(8);
+    var arc = new Where.Arc(from, (from + 45 * random.nextInt(1, 8)) % 360);
+    List<Integer> kinds =
+        random.ints(random.nextInt(3), Tags.NULL, Tags.KINDS.size()).distinct().boxed().toList();
+    var where = new Where(kinds.isEmpty() || random.nextBoolean() ? arc : null, kinds);
+    Narrowing rest =
+        query.narrowing() instanceof Narrowing own ? own : values(null, false, false, random);
+    return query.narrowed(new Narrowing(rest.outline(), rest.minE6(), rest.maxE6(), where));
   }
 
   static Narrowing values(
       @Nullable Outline outline, boolean awkward, boolean filtered, SplittableRandom random) {
     if (!filtered || random.nextBoolean()) {
-      return new Narrowing(outline, filtered ? MOVING_E6 : -BEYOND_E6, BEYOND_E6);
+      return new Narrowing(outline, filtered ? MOVING_E6 : -BEYOND_E6, BEYOND_E6, null);
     }
     long one =
         awkward
             ? random.nextLong(-BEYOND_E6, BEYOND_E6) >> random.nextInt(32)
             : random.nextInt(200_000) * 1_000L;
     return random.nextBoolean()
-        ? new Narrowing(outline, -BEYOND_E6, one)
-        : new Narrowing(outline, one, one + Math.abs(one) / 2);
+        ? new Narrowing(outline, -BEYOND_E6, one, null)
+        : new Narrowing(outline, one, one + Math.abs(one) / 2, null);
   }
 
   /** Its corners are on a lattice through the box's edges and its middle, where a car is. */

@@ -1,5 +1,6 @@
 package io.gridfold.chaos.load;
 
+import io.gridfold.chaos.fleet.Tags;
 import io.gridfold.chaos.history.Call;
 import io.gridfold.chaos.history.Event;
 import io.gridfold.chaos.history.History;
@@ -22,6 +23,17 @@ public record Operator(Api api, History history) {
     Call call = api.json(node, request).call();
     history.add(new Event.Retain(call, dataset, seconds * 1_000L));
     return call.status() == OUTDATED ? retain(node, dataset, seconds) : call.ok();
+  }
+
+  /** Declares the two {@link Tags}, and says whether that worked. */
+  boolean declareTags(Target node, String dataset) {
+    String body =
+        "{\"heading\": \"angle\", \"kind\": " + Api.JSON.writeValueAsString(Tags.KINDS) + "}";
+    var request =
+        api.request(node, "/v1/datasets/" + dataset + "/tags")
+            .header("Content-Type", "application/json")
+            .PUT(BodyPublishers.ofString(body));
+    return api.send(node, request, (_, _) -> Call.NO_CUT).ok();
   }
 
   Call delete(Target node, String dataset) {

@@ -13,10 +13,12 @@ import io.gridfold.chaos.history.History;
 import io.gridfold.chaos.history.Narrowing;
 import io.gridfold.chaos.history.Part;
 import io.gridfold.chaos.history.Query;
+import io.gridfold.chaos.history.Where;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
@@ -117,10 +119,7 @@ record Readers(Api api, History history) {
             api.request(node, path(query, "readings") + span(query)),
             (response, body) -> {
               BufferedReader lines = lines(body);
-              String header = lines.readLine();
-              if (!Digest.HEADER.equals(header)) {
-                throw new IllegalArgumentException("an export began with " + header);
-              }
+              digest.begin(lines.readLine());
               for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 digest.add(line);
               }
@@ -228,7 +227,11 @@ record Readers(Api api, History history) {
             : outline.metres() == 0
                 ? "polygon=" + corners(outline, ",")
                 : "circle=" + corners(outline, ",") + "," + outline.metres();
-    return path + place + "&" + values(narrowing);
+    String tags =
+        narrowing.where() instanceof Where where
+            ? "&where=" + URLEncoder.encode(where.text(), UTF_8)
+            : "";
+    return path + place + "&" + values(narrowing) + tags;
   }
 
   private static String bbox(Box box) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All the clients, each kind at a fixed rate whatever the cluster does, each request on a virtual
- * thread. City traffic goes to one dataset; smaller ones take awkward rows, retention and deletion.
+ * thread. City traffic goes to one dataset; smaller ones take awkward rows, tags, retention and
+ * deletion.
  */
 public final class Workload {
   static final String TRAFFIC = "chaos-traffic";
@@ -124,6 +125,10 @@ public final class Workload {
     }
     onAnyNode(
         "frame", 8, 16, (node, random) -> heatMaps.ask(node, view(random), random.nextInt(4) > 0));
+    var tagged = new TaggedClients(writers, readers, operator, questions, history);
+    every(5, tagged::write);
+    onAnyNode("declaration", 1, 1, (node, _) -> tagged.declare(node));
+    onAnyNode("tagged query", 8, 32, tagged::read);
   }
 
   /** Waits for every request to end. */

@@ -4,6 +4,7 @@ import io.gridfold.chaos.fleet.Batch;
 import io.gridfold.chaos.fleet.Crowd;
 import io.gridfold.chaos.fleet.Fleet;
 import io.gridfold.chaos.fleet.Row;
+import io.gridfold.chaos.fleet.Tags;
 import io.gridfold.chaos.history.Event;
 import io.gridfold.chaos.history.History;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -62,7 +63,17 @@ final class Writers {
       boolean mixIn,
       SplittableRandom random) {
     write(
-        new Batch(dataset, nextId(dataset), history.nowMs(), rows, awkward, crowd), mixIn, random);
+        new Batch(dataset, nextId(dataset), history.nowMs(), rows, awkward, crowd, false),
+        mixIn,
+        random);
+  }
+
+  /** Writes a new batch of city traffic with no crowd, with tags or without. */
+  void writeTraffic(String dataset, int rows, boolean tagged, SplittableRandom random) {
+    write(
+        new Batch(dataset, nextId(dataset), history.nowMs(), rows, false, null, tagged),
+        true,
+        random);
   }
 
   /** Writes a new batch of old readings, or sends an acknowledged one again. */
@@ -73,7 +84,7 @@ final class Writers {
     } else {
       long timeMs = history.nowMs() - ageMs;
       write(
-          new Batch(dataset, nextId(dataset), timeMs, random.nextInt(1, 40), false, null),
+          new Batch(dataset, nextId(dataset), timeMs, random.nextInt(1, 40), false, null, false),
           false,
           random);
     }
@@ -89,7 +100,10 @@ final class Writers {
     var slot = new Slot(batch.dataset(), random.nextInt(REMEMBERED));
     Batch old = acknowledged.get(slot);
     if (old != null && mixIn && random.nextInt(10) == 0) {
-      body.addAll(fleet.firstRows(old, Math.min(old.rows(), 10)));
+      // A stored reading keeps its first tags, whichever it is sent with later.
+      fleet
+          .firstRows(old, Math.min(old.rows(), 10))
+          .forEach(row -> body.add(batch.tagged() ? row.with(Tags.draw(random)) : row));
       body.add(body.get(random.nextInt(body.size())));
     }
     int habit = random.nextInt(100);

@@ -17,7 +17,7 @@ class RetentionCheckTest {
   private static final long DAY_MS = 86_400_000;
 
   private final Story story = new Story();
-  private final Batch old = new Batch(DATASET, 100, NOW_MS - 2 * DAY_MS, 20, false, null);
+  private final Batch old = new Batch(DATASET, 100, NOW_MS - 2 * DAY_MS, 20, false, null, false);
   private Batch recent;
 
   @BeforeEach

@@ -42,7 +42,7 @@ final class Story {
   }
 
   Batch batch(int rows, boolean awkward) {
-    return new Batch(DATASET, batches++, NOW_MS + batches * 100L, rows, awkward, null);
+    return new Batch(DATASET, batches++, NOW_MS + batches * 100L, rows, awkward, null, false);
   }
 
   Batch write(int status, long cut) {

@@ -33,5 +33,6 @@ class ChaosIT {
         }) {
       assertTrue(report.matches("(?s).*\nkept +" + check + " .*"), report);
     }
+    assertTrue(report.contains("with a filter on tags"), report);
   }
 }
