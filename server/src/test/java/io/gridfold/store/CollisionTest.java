@@ -7,11 +7,13 @@ import io.gridfold.cell.Collisions;
 import io.gridfold.cell.LowestTags;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,6 +68,23 @@ class CollisionTest {
       }
     }
     assertTrue(scanned.equals(new HashSet<>(all)));
+  }
+
+  /** Each arrives once the others are in a file. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 134217728", "true, 134217728"})
+  void aSavedReadingHidesNoOtherThatSharesItsHash(boolean bySensor, long hotBytes) {
+    Rows rows = bySensor ? Collisions.bySensor(5) : Collisions.byValue(5);
+    var rig = new Rig(StoreSettings.standard(8 << 20, hotBytes), Feed.Kind.TRAFFIC, 1);
+    for (int row = 0; row < rows.size(); row++) {
+      var one = new RowsBuilder(1);
+      one.add(rows, row, row + 1);
+      rig.store.add(++rig.cut, List.of(one.build()));
+      assertEquals(row + 1, rig.store.size().rows());
+      rig.checkpoint();
+    }
+    rig.store.add(++rig.cut, List.of(rows));
+    assertEquals(rows.size(), rig.store.size().rows());
   }
 
   /** This takes seconds. A table that compared each with all the others would hang for hours. */

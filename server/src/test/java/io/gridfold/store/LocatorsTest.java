@@ -101,10 +101,17 @@ class LocatorsTest {
     rig.verify();
   }
 
-  /** No new segment comes, whose locator could pass for one that was made again. */
+  /**
+   * Every segment has its locator first, since a new one would take the damaged ones away as it
+   * merged with them.
+   */
   @Test
   void segmentsWhoseLocatorsAreDamagedGetNewOnes() {
     load(60);
+    for (int round = 0; round < 20; round++) {
+      resendAll();
+      rig.checkpoint();
+    }
     locatorFiles().forEach(file -> Arrays.fill(file, (byte) 0));
     int made = locatorFiles().size();
     for (int round = 0; round < 3; round++) {

@@ -1,6 +1,7 @@
 package io.gridfold.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cell.Run;
@@ -51,8 +52,26 @@ class RegroupingTest {
   /** Seals rows that make the hour old, and stops as soon as they are durable. */
   private static void age(Rig rig) {
     rig.add(IntStream.range(0, ROWS).mapToObj(_ -> anywhere(rig, 9 * HOUR)).toList());
+    sealOnly(rig);
+  }
+
+  private static void sealOnly(Rig rig) {
     for (var sealed = rig.store.checkpoint(); !sealed.isDone(); ) {
-      rig.work(1);
+      step(rig);
+    }
+  }
+
+  private static void step(Rig rig) {
+    assertEquals(List.of(), rig.damage);
+    assertFalse(rig.tasks.isEmpty(), "the store has stopped working");
+    rig.work(1);
+  }
+
+  /** Stops once the regrouping has written two segments that no manifest names. */
+  private static void beginToRegroup(Rig rig) {
+    age(rig);
+    while (rig.disk.list("tile").size() < 3 + rig.store.durable().files().size()) {
+      step(rig);
     }
   }
 
@@ -109,9 +128,7 @@ class RegroupingTest {
       rig.work(rig.random.nextInt(12));
       Reading repeat = List.copyOf(rig.held).get(rig.random.nextInt(12 * ROWS));
       rig.add(List.of(repeat, anywhere(rig, HOUR + rig.random.nextInt(HOUR))));
-      for (var sealed = rig.store.checkpoint(); !sealed.isDone(); ) {
-        rig.work(1);
-      }
+      sealOnly(rig);
       if (rig.random.nextInt(3) == 0) {
         kept = kept.during(Math.max(HOUR, kept.fromMillis()) + 40, Box.FOREVER);
         rig.store.retain(kept);
@@ -141,12 +158,24 @@ class RegroupingTest {
   }
 
   @Example
+  void aCheckpointOfLateRowsKeepsWhatTheRegroupingHasWritten() {
+    Rig rig = withOneHour(1);
+    beginToRegroup(rig);
+    List<String> files = rig.disk.list("tile");
+    rig.add(List.of(anywhere(rig, HOUR)));
+    sealOnly(rig);
+    assertEquals(0, rig.counters.get(DONE));
+    assertTrue(rig.disk.list("tile").containsAll(files), "some were deleted");
+    rig.settle();
+    assertEquals(1, rig.counters.get(DONE));
+    rig.verify();
+    assertNoStrayFiles(rig);
+  }
+
+  @Example
   void aStoreThatClosesGivesUpItsTurnAndItsFiles() {
     Rig rig = withOneHour(1);
-    age(rig);
-    while (rig.disk.list("tile").size() < 3 + rig.store.durable().files().size()) {
-      rig.work(1);
-    }
+    beginToRegroup(rig);
     var _ = rig.store.close();
     rig.settle();
     assertNoStrayFiles(rig);

@@ -72,6 +72,11 @@ final class ForkScene {
   }
 
   ForkScene(long seed, int nodeCount, Settings settings) {
+    this(seed, nodeCount, nodeCount, settings);
+  }
+
+  /** On five machines or more, two further nodes vote beside the {@link #voters}. */
+  ForkScene(long seed, int nodeCount, int machines, Settings settings) {
     world = new World(seed);
     // A node that is away keeps its name and its replicas.
     cluster =
@@ -79,7 +84,7 @@ final class ForkScene {
             world,
             settings.with("giveUpNanos", 1_000 * SECONDS).with("dropVoterNanos", 300 * SECONDS),
             nodeCount,
-            nodeCount,
+            machines,
             _ -> "");
     watchChecks();
     health = new Health(cluster, 200 * MILLIS);

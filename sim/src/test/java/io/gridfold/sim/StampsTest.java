@@ -6,6 +6,7 @@ import static io.gridfold.sim.ForkScene.LIVE;
 import static io.gridfold.sim.ForkScene.paths;
 import static io.gridfold.sim.ForkScene.putBack;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.cluster.Member;
@@ -131,6 +132,24 @@ final class StampsTest {
     node.host().crash();
     scene.write(node, LIVE);
     putBack(node, ".*", old, reboot);
+    assertNothingWasDoubted();
+  }
+
+  /** A node that gets its name back from a twin finds its folder so, if it stopped amid a feed. */
+  @Test
+  void andACheckpointThatIsNewerThanThoseIfItsOriginIsOfThisFork() {
+    scene = new ForkScene(1, 3);
+    Member node = scene.nodes.getLast();
+    SimDisk.Image older = node.host().disk().snapshot();
+    List<String> files = paths(node, "tiles/\\d.*");
+    scene.write(node, LIVE);
+    scene.world.runFor(2 * SECONDS);
+    assertNotEquals(files, paths(node, "tiles/\\d.*"));
+    SimDisk.Image old = node.host().disk().snapshot();
+    node.host().crash();
+    scene.passCuts(node, 1);
+    putBack(node, ".*", old, true);
+    putBack(node, "tiles/chain.*", older, true);
     assertNothingWasDoubted();
   }
 

@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -252,6 +253,41 @@ class ThinCopiesTest {
     scene.world.runFor(3 * SECONDS);
 
     assertTrue(wrong.isEmpty());
+    scene.finish();
+  }
+
+  /** The buffer is not trimmed meanwhile, which would have the part dropped as too old. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSavedPartOfAHandOverDoesNotCountAsAll(boolean slabs) {
+    Settings settings =
+        Settings.tiny()
+            .with("tileMaxRows", 1L << 20)
+            .with("memoryBytes", 1L << 17)
+            .with("tileRowsPerSecond", 100)
+            .with("pageBytes", 256)
+            .with("checkpointNanos", 10 * SECONDS);
+    var scene = new Scene(1, slabs ? settings : settings.with("hotBytes", 0L), 3);
+    Member leader = scene.rig.health().inLedger("leader").getFirst();
+    Member victim = scene.rig.health().inLedger("member").getFirst();
+    // No hand-over ends there, so any manifest of a new tile names only a part.
+    scene.swallow((to, message) ->
+        to.equals(victim.host())
+            && message instanceof TileMessage.ScanPage page
+            && page.rest().isEmpty());
+    scene.write(leader, scene.newReadings(600));
+    BooleanSupplier saved = () -> !ForkScene.paths(victim, "tiles/(?!1-1/).*/manifest").isEmpty();
+    for (int i = 0; !scene.world.runUntil(saved, 50 * MILLIS); i++) {
+      assertTrue(i < 100, "no part is saved");
+      scene
+          .rig
+          .client()
+          .write(leader, scene.dataset.newBatch(scene.newReadings(10)), Outcome.IGNORE);
+    }
+    victim.host().crash();
+    scene.swallow((_, _) -> false);
+    scene.world.runFor(3 * SECONDS);
+    assertTrue(scene.world.meters().count("gridfold_tile_splits_total") > 0);
     scene.finish();
   }
 

@@ -13,6 +13,7 @@ import io.gridfold.ledger.LedgerMessage.TellCut;
 import io.gridfold.ledger.LedgerMessage.TimedCut;
 import io.gridfold.sim.client.Client;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
 import java.io.IOException;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,7 +39,14 @@ import org.junit.jupiter.params.provider.ValueSource;
  * node only the second.
  */
 @Execution(ExecutionMode.CONCURRENT)
+@ParameterizedClass
+@ValueSource(ints = {4, 10})
 final class TwoForksTest {
+  /**
+   * On four, only the first three nodes vote. On five, the early and the late one have logs too.
+   */
+  @Parameter private int mostMachines;
+
   private ForkScene scene;
   private Member founder;
   private Member early;
@@ -59,7 +69,7 @@ final class TwoForksTest {
   @ParameterizedTest
   @ValueSource(ints = {36, 3})
   void evenIfBothForksAreAtTheSameCut(int fanOut) {
-    begin(new ForkScene(1, 10, Scene.oneTile().with("fanOut", fanOut)));
+    begin(10, Scene.oneTile().with("fanOut", fanOut));
     var others = scene.nodes.stream().filter(node -> !node.equals(late)).toList();
     var folders = scene.copy(others);
     writeTheLiveFork(false);
@@ -114,6 +124,21 @@ final class TwoForksTest {
     if (votersRestart) {
       restartTheVoters();
     }
+    scene.cluster.release(late);
+    assertStopsWithItsFolderWhole(late);
+  }
+
+  /**
+   * The other parts' notes are renewed only by a start or a new stream, so they may be this old.
+   */
+  @Test
+  void evenIfOnlyTheNoteOfItsTilesShowsTheLostFork() {
+    begin(5);
+    var before = scene.copy(List.of(late)).getFirst();
+    writeTheLiveFork(false);
+    scene.stop(late);
+    putBack(late, "(ledger|intake)/chain.*", before, false);
+    writeTheSecondFork(100);
     scene.cluster.release(late);
     assertStopsWithItsFolderWhole(late);
   }
@@ -299,11 +324,11 @@ final class TwoForksTest {
   }
 
   private void begin(int nodes) {
-    begin(new ForkScene(1, nodes));
+    begin(nodes, Scene.oneTile());
   }
 
-  private void begin(ForkScene begun) {
-    scene = begun;
+  private void begin(int nodes, Settings settings) {
+    scene = new ForkScene(1, nodes, Math.min(nodes, mostMachines), settings);
     founder = scene.voters.getFirst();
     if (scene.nodes.size() > 3) {
       var others = new ArrayList<>(scene.nodes.subList(3, scene.nodes.size()));
