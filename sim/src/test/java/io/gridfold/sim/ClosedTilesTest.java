@@ -91,15 +91,15 @@ class ClosedTilesTest {
     new StoredTile(node.host().disk().durable(), "tiles/1-1").verify();
   }
 
-  @Test
-  void copiesTurnHealthyOneByOneAsTheyAreChecked() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1 << 20})
+  void copiesTurnHealthyOneByOneAsTheyAreChecked(long hotBytes) {
     var scene =
         new Scene(
             1,
             Settings.tiny()
                 .with("tileMaxRows", 30L)
-                // The pace is set for segments. A slab of so few rows is several times as large.
-                .with("hotBytes", 0L)
+                .with("hotBytes", hotBytes)
                 .with("copyBytesPerSecond", 10_000L)
                 .with("scrubNanos", NEVER),
             3);

@@ -17,8 +17,10 @@ import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What random seeds have found, staged so that it does not depend on what a seed does. */
 class HealingTest {
@@ -90,8 +92,9 @@ class HealingTest {
     assertTrue(rig.health().shows(emptied, "up"));
   }
 
-  @Test
-  void aTrickleOfTinyWritesIsTrimmedWithoutANodeThatIsStillWaitedFor() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTrickleOfTinyWritesIsTrimmedWithoutANodeThatIsStillWaitedFor(boolean overlap) {
     Rig rig = Rig.start(world, Settings.tiny().with("giveUpNanos", 3_600 * SECONDS), 3, 3);
     rig.health().await();
     Member away = rig.health().inLedger("member").getFirst();
@@ -100,25 +103,33 @@ class HealingTest {
     away.host().crash();
     world.runFor(2 * SECONDS);
     long trims = world.meters().count("gridfold_buffer_trims_total");
-    for (int i = 0; i < 1_500; i++) {
-      // Writes that overlapped would share their cuts.
-      var acknowledged = new AtomicBoolean();
-      write(rig, gateway, acknowledged::set);
+    // Writes that overlap share their cuts, so it takes more of them to make as many.
+    long lastCut = rig.audit().cut() + 1_500;
+    var waiting = new AtomicInteger();
+    for (int i = 0; overlap ? rig.audit().cut() < lastCut : i < 1_500; i++) {
+      waiting.incrementAndGet();
+      write(
+          rig,
+          gateway,
+          acknowledged -> {
+            assertTrue(acknowledged);
+            waiting.decrementAndGet();
+          });
       world.runFor(SECONDS / 100);
-      world.runUntil(acknowledged::get, 5 * SECONDS);
-      assertTrue(acknowledged.get());
+      assertTrue(overlap || world.runUntil(() -> waiting.get() == 0, 5 * SECONDS));
     }
     assertTrue(world.meters().count("gridfold_buffer_trims_total") >= trims + 2);
     rig.cluster().release(away);
     rig.health().await();
   }
 
-  @Test
-  void slowExportsThatFitNeitherMemoryNorDiskAreBrokenOffButForTheOldest() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowExportsThatFitNeitherMemoryNorDiskAreBrokenOffButForTheOldest(boolean slabs) {
     Settings settings =
         Settings.tiny()
             .with("memoryBytes", 1L << 19)
-            .with("hotBytes", 0L)
+            .with("hotBytes", slabs ? 1L << 20 : 0L)
             .with("checkpointNanos", 3_600 * SECONDS)
             .with("tileMaxRows", 1L << 20)
             .with("tileRowsPerSecond", 1 << 20);

@@ -20,7 +20,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,11 +39,15 @@ class SlowCopyTest {
   private static final Settings CRAWLING =
       SETTINGS.with("copyBytesPerSecond", 4_096L).with("bufferBytes", 8_192L);
 
+  /** A tile of 4,000 rows takes about so many times fewer bytes in slabs with bins of 256. */
+  private static final int SLABS_SMALLER = 8;
+
   private final Set<Host> senders = new LinkedHashSet<>();
 
-  @Test
-  void itGetsItsThirdCopyWhileTheFeedGoesOn() {
-    Scene scene = loseAReplicaUnderAFeed(SETTINGS, 1L << 30);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itGetsItsThirdCopyWhileTheFeedGoesOn(boolean slabs) {
+    Scene scene = loseAReplicaUnderAFeed(paced(slabs, 131_072), 1L << 30);
     scene.finish();
   }
 
@@ -74,9 +77,25 @@ class SlowCopyTest {
     loseAReplicaUnderAFeed(SETTINGS, 3_000_000);
   }
 
+  /** The feed ends once the tile is closed, since the next tile would soon fill that disk too. */
   @Test
-  void orIfItGrowsNearlyAtThePaceOfCopying() {
-    loseAReplicaUnderAFeed(SETTINGS.with("copyBytesPerSecond", 65_536L), 1L << 30);
+  void alsoIfItIsOfSlabs() {
+    long roomBytes = 280_000;
+    Scene scene = loseAReplica(paced(true, 131_072), 40, roomBytes);
+    List<TileMessage.CopyOffer> offers = offers(scene);
+    for (int i = 0; i < 30 && scene.status().tileCount() == 1; i++) {
+      scene.feed(scene.rig.anyNode(), SECONDS);
+    }
+    scene.world.runFor(20 * SECONDS);
+    assertTrue(roomBytes < 2 * bytes(offers.subList(0, 1)), "the disk holds it twice");
+    assertIsCopiedOnce(scene, offers);
+    scene.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orIfItGrowsNearlyAtThePaceOfCopying(boolean slabs) {
+    loseAReplicaUnderAFeed(paced(slabs, 65_536), 1L << 30);
   }
 
   @ParameterizedTest
@@ -103,9 +122,10 @@ class SlowCopyTest {
     assertTrue(scene.rig.health().shows(leaver, "drained"), scene.status()::toString);
   }
 
-  @Test
-  void lateRowsAboveThePaceOfCopyingAreRefusedButTheFeedIsNot() {
-    Scene scene = loseAReplica(SETTINGS.with("copyBytesPerSecond", 32_768L), 4, 1L << 30);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateRowsAboveThePaceOfCopyingAreRefusedButTheFeedIsNot(boolean slabs) {
+    Scene scene = loseAReplica(settings(slabs).with("copyBytesPerSecond", 32_768L), 4, 1L << 30);
     var live = new ArrayList<Boolean>();
     var late = new ArrayList<Boolean>();
     Member gateway = scene.rig.anyNode();
@@ -121,9 +141,10 @@ class SlowCopyTest {
     scene.finish();
   }
 
-  @Test
-  void aFewLateRowsAreTakenWhileItIsCopied() {
-    Scene scene = loseAReplica(SETTINGS, 40, 1L << 30);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFewLateRowsAreTakenWhileItIsCopied(boolean slabs) {
+    Scene scene = loseAReplica(paced(slabs, 131_072), 40, 1L << 30);
     var outcomes = new ArrayList<Boolean>();
     feedWithLateRows(scene, 40, outcomes, outcomes, () -> isRepaired(scene));
     assertEquals(List.of(3, 3), healthyReplicas(scene));
@@ -131,9 +152,10 @@ class SlowCopyTest {
     scene.finish();
   }
 
-  @Test
-  void lateRowsInsideLiveRequestsDoNotOutrunIt() {
-    Scene scene = loseAReplica(CRAWLING, 1, 1L << 30);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateRowsInsideLiveRequestsDoNotOutrunIt(boolean slabs) {
+    Scene scene = loseAReplica(slabs ? Scene.withSlabs(CRAWLING) : CRAWLING, 1, 1L << 30);
     Member gateway = scene.rig.anyNode();
     boolean repaired =
         isRepairedUnder(
@@ -152,9 +174,10 @@ class SlowCopyTest {
     assertTrue(repaired, "the late rows outrun the copy");
   }
 
-  @Test
-  void theSameLateRowsInRequestsOfTheirOwnDoNotOutrunIt() {
-    Scene scene = loseAReplica(CRAWLING, 1, 1L << 30);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSameLateRowsInRequestsOfTheirOwnDoNotOutrunIt(boolean slabs) {
+    Scene scene = loseAReplica(slabs ? Scene.withSlabs(CRAWLING) : CRAWLING, 1, 1L << 30);
     Member gateway = scene.rig.anyNode();
     var live = new ArrayList<Boolean>();
     var late = new ArrayList<Boolean>();
@@ -246,11 +269,16 @@ class SlowCopyTest {
             "the lost replica stays");
   }
 
-  /** So many of the peers that first send a copy's bytes are slow to. */
   private static Settings settings(boolean slabs) {
     return slabs ? Scene.withSlabs(SETTINGS) : SETTINGS;
   }
 
+  /** A copy of 4,000 rows takes about as long with slabs as without. */
+  private static Settings paced(boolean slabs, long bytesPerSecond) {
+    return settings(slabs).with("copyBytesPerSecond", bytesPerSecond / (slabs ? SLABS_SMALLER : 1));
+  }
+
+  /** So many of the peers that first send a copy's bytes are slow to. */
   private Scene withSlowSenders(int slow, boolean slabs) {
     var scene = new Scene(1, settings(slabs), 4);
     scene.write(scene.rig.anyNode(), scene.newReadings(400));
@@ -295,6 +323,22 @@ class SlowCopyTest {
    */
   private static Scene loseAReplicaUnderAFeed(Settings settings, long spareBytes) {
     Scene scene = loseAReplica(settings, 40, spareBytes);
+    List<TileMessage.CopyOffer> offers = offers(scene);
+    Member gateway = scene.node(scene.status().tiles().getFirst().replicas().getFirst());
+    scene.feed(gateway, 30 * SECONDS);
+    // The lost node is given up, the files come at their pace, and the status shows it.
+    long dueNanos =
+        settings.tuning().giveUpNanos()
+            + bytes(offers) * SECONDS / settings.tuning().copyBytesPerSecond()
+            + 2 * SECONDS;
+    scene.feed(gateway, dueNanos - 30 * SECONDS);
+
+    assertTrue(scene.status().tiles().getFirst().rows() < 6_000, "it was closed late");
+    assertIsCopiedOnce(scene, offers);
+    return scene;
+  }
+
+  private static List<TileMessage.CopyOffer> offers(Scene scene) {
     var offers = new ArrayList<TileMessage.CopyOffer>();
     scene
         .world
@@ -304,31 +348,25 @@ class SlowCopyTest {
             offers.add(offer);
           }
         });
-    LongSupplier offeredBytes =
-        () ->
-            offers.stream()
-                .flatMap(offer -> offer.files().stream())
-                .distinct()
-                .mapToLong(TileMessage.FileSize::bytes)
-                .sum();
-    Member gateway = scene.node(scene.status().tiles().getFirst().replicas().getFirst());
-    scene.feed(gateway, 30 * SECONDS);
-    // The lost node is given up, the files come at their pace, and the status shows it.
-    long dueNanos =
-        settings.tuning().giveUpNanos()
-            + offeredBytes.getAsLong() * SECONDS / settings.tuning().copyBytesPerSecond()
-            + 2 * SECONDS;
-    scene.feed(gateway, dueNanos - 30 * SECONDS);
+    return offers;
+  }
 
-    assertTrue(scene.status().tiles().getFirst().rows() < 6_000, "it was closed late");
+  private static long bytes(List<TileMessage.CopyOffer> offers) {
+    return offers.stream()
+        .flatMap(offer -> offer.files().stream())
+        .distinct()
+        .mapToLong(TileMessage.FileSize::bytes)
+        .sum();
+  }
+
+  private static void assertIsCopiedOnce(Scene scene, List<TileMessage.CopyOffer> offers) {
     assertTrue(offers.size() <= 2, "it was topped up more than once");
     assertEquals(
-        offeredBytes.getAsLong(),
+        bytes(offers),
         scene.world.meters().count("gridfold_copied_bytes_total"),
         "each file is fetched once");
     assertEquals(List.of(3, 3), healthyReplicas(scene), "healthy replicas");
     assertEquals(1, scene.world.meters().count("gridfold_tile_copies_total"), "copies");
-    return scene;
   }
 
   private static boolean isRepaired(Scene scene) {

@@ -31,10 +31,13 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exports that are opened and then left unread keep the rows of their cuts in the node's heap. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class SlowExportsTest {
   private static final long HEAP_BYTES = 4 << 20;
 
@@ -42,16 +45,23 @@ class SlowExportsTest {
 
   private World world = new World(1);
 
-  /** Short tails make the unsealed memory grow in small steps. */
-  private final Settings settings =
-      Settings.standard(HEAP_BYTES)
-          .with("checkpointNanos", 3_600 * SECONDS)
-          .with("tailRows", 250)
-          .with("hotBytes", 0L);
-
-  private Rig rig = Rig.start(world, settings, 1, 1);
-  private Member node = rig.anyNode();
+  private final boolean slabs;
+  private final Settings settings;
+  private Rig rig;
+  private Member node;
   private long written;
+
+  /** Short tails make the unsealed memory grow in small steps. */
+  SlowExportsTest(boolean slabs) {
+    this.slabs = slabs;
+    settings =
+        Settings.standard(HEAP_BYTES)
+            .with("checkpointNanos", 3_600 * SECONDS)
+            .with("tailRows", 250)
+            .with("hotBytes", slabs ? 16L << 20 : 0L);
+    rig = Rig.start(world, settings, 1, 1);
+    node = rig.anyNode();
+  }
 
   @Test
   void theirRowsGoToTheDiskOnceTheyHoldOverAnEighthOfTheHeap() {
@@ -258,6 +268,13 @@ class SlowExportsTest {
   /** One export's rows then fit in an eighth of the heap, and those of two do not. */
   private long writeMany() {
     long rows = 0;
+    if (slabs) {
+      // Rows of one instant close no bin, so they stay in the head.
+      for (long millis = world.nowMillis(); rows < 8_000; rows += 500) {
+        write((int) rows, 500, millis);
+      }
+      return rows;
+    }
     while (world.meters().last("gridfold_unsealed_bytes") < HEAP_BYTES / 15) {
       assertTrue(rows < 50_000, "the rows do not stay in the heap");
       write(500);
@@ -267,6 +284,12 @@ class SlowExportsTest {
   }
 
   private void writeUntilSealed() {
+    if (slabs) {
+      // Rows of two later instants close the head's bin.
+      write(0, 8_000, world.nowMillis());
+      write(0, 8_000, world.nowMillis());
+      return;
+    }
     long seals = world.meters().count("gridfold_seals_total");
     while (world.meters().count("gridfold_seals_total") == seals) {
       write(4_000);

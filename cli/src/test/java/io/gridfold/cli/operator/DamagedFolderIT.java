@@ -6,13 +6,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
+import io.gridfold.env.Loss;
+import io.gridfold.node.Salvage;
 import io.gridfold.runtime.Fatal;
+import io.gridfold.runtime.FileDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,7 +73,7 @@ class DamagedFolderIT {
       cluster.kill(0);
     }
     Path segment = files(node, kind).getFirst();
-    long spoiled = slab ? Files.size(segment) / 2 : 100;
+    long spoiled = slab ? neededByte(node, segment) : 100;
     spoil(segment, spoiled);
     assertStops(node, Path.of(node.dir()).relativize(segment) + " is damaged");
     Path log = Path.of(node.dir(), "ledger", "log");
@@ -79,12 +84,8 @@ class DamagedFolderIT {
     Path backup = dir.resolve("saved.backup");
     var recovery = Gridfold.run("recover", node.dir(), "--output", backup, "--yes");
     assertEquals(1, recovery.status(), recovery.err());
-    // A slab has its values twice, so not every page is needed.
-    long leftOut =
-        slab && !recovery.out().contains("damaged pages")
-            ? 0
-            : number("Left out: (\\d+) readings", recovery.out());
-    assertTrue(leftOut <= 1_024, recovery.out());
+    long leftOut = number("Left out: (\\d+) readings", recovery.out());
+    assertTrue(leftOut > 0 && leftOut <= 1_024, recovery.out());
     assertEquals(leftOut, number("left out (\\d+) counted readings", recovery.err()));
     try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
       Gridfold.run("restore", backup, "--url", cluster.urls()).succeeded();
@@ -110,6 +111,21 @@ class DamagedFolderIT {
     assertEquals(1, nameless.status(), nameless.err());
     assertEquals(ROWS, number("unnamed-1: (\\d+) readings", nameless.out()));
     assertFalse(Files.exists(Path.of(node.dir(), "lock")));
+  }
+
+  /** A slab has its values twice, so damage to some of its pages loses no reading. */
+  private static long neededByte(TestCluster.Node node, Path slab) throws IOException {
+    for (long offset = Files.size(slab) / 2; offset < Files.size(slab); offset += 1_024) {
+      spoil(slab, offset);
+      var losses = new ArrayList<Loss>();
+      new Salvage(Map.of("node", new FileDisk(Path.of(node.dir()))), Map.of())
+          .read(_ -> {}, losses::add);
+      spoil(slab, offset);
+      if (losses.stream().anyMatch(loss -> loss.rows() > 0)) {
+        return offset;
+      }
+    }
+    throw new AssertionError("no page is needed");
   }
 
   /**

@@ -13,7 +13,7 @@ import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.World;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,18 +28,26 @@ public final class HorizonAudit implements Member.Watcher {
 
   private static final long TICK_MILLIS = 100;
 
-  /** {@code mayBeAhead}: it was set while the cluster could not lower a horizon yet. */
-  private record Known(Dataset dataset, long plannedAfterNanos, boolean mayBeAhead) {}
+  /** A leader that was paused may act on a heartbeat that left before a clock was set right. */
+  private static final long OLDEST_HEARTBEAT_NANOS = 30_000 * MILLIS;
+
+  /**
+   * A dataset's last record.
+   *
+   * @param mayBeAhead it was set while the cluster could not lower a horizon yet
+   * @param wasAhead its horizon was ahead of what the true time allowed
+   */
+  private record Known(
+      Dataset dataset, long plannedAfterNanos, boolean mayBeAhead, boolean wasAhead) {}
 
   private final World world;
   private final History history;
   private final Map<String, Known> known = new HashMap<>();
 
-  /** Only their clocks move a horizon. */
-  private final Set<NodeId> everVoted = new HashSet<>();
+  /** Those of the last view, on which the next change is planned. Only their clocks count. */
+  private List<NodeId> voters = List.of();
 
-  /** Wrong clocks may have been a majority of fewer voters than there are now. */
-  private boolean hadWrongMajority;
+  private boolean hasWrongMajority;
 
   private long clusterId;
   private long seenCut;
@@ -56,10 +64,9 @@ public final class HorizonAudit implements Member.Watcher {
     if (view.cut() <= seenCut || view.map().header().clusterId() != clusterId) {
       return;
     }
-    everVoted.addAll(view.map().header().voters().current());
-    hadWrongMajority |=
-        world.skewedClocks(everVoted)
-            >= Voters.majority(view.map().header().voters().current().size());
+    List<NodeId> earlier = voters;
+    voters = view.map().header().voters().current();
+    hasWrongMajority = areMostlyWrong(earlier) || areMostlyWrong(voters);
     long cut = view.map().header().catalogCut();
     if (cut > seenCut) {
       for (var sent : history.datasets()) {
@@ -82,6 +89,11 @@ public final class HorizonAudit implements Member.Watcher {
     seenAtNanos = world.nowNanos();
   }
 
+  private boolean areMostlyWrong(List<NodeId> clocks) {
+    return world.skewedClocks(Set.copyOf(clocks), OLDEST_HEARTBEAT_NANOS)
+        >= Voters.majority(clocks.size());
+  }
+
   /** Notes a dataset's record, and says which rule its change breaks, if any. */
   private @Nullable String take(Dataset now, LedgerView view) {
     Known before = known.get(now.name());
@@ -89,7 +101,8 @@ public final class HorizonAudit implements Member.Watcher {
       return null;
     }
     boolean mayBeAhead = !view.map().has(Feature.FALLING_HORIZONS);
-    known.put(now.name(), new Known(now, seenAtNanos, mayBeAhead));
+    boolean isAhead = now.horizonMillis() > Math.max(0, world.nowMillis() - now.retentionMillis());
+    known.put(now.name(), new Known(now, seenAtNanos, mayBeAhead, isAhead));
     if (before == null) {
       return now.horizonMillis() == 0 ? null : "began with a horizon";
     }
@@ -101,10 +114,14 @@ public final class HorizonAudit implements Member.Watcher {
     if (now.horizonMillis() > allowedMillis && (risenMillis > 0 || !mayBeAhead)) {
       return "has a horizon that its retention does not allow";
     }
+    if (risenMillis > 0 && isAhead && !hasWrongMajority) {
+      return "rose past what the right clocks allow";
+    }
     if (risenMillis < 0
         && !isLonger(now, before.dataset)
         && !before.mayBeAhead
-        && !hadWrongMajority) {
+        && !before.wasAhead
+        && !hasWrongMajority) {
       return "fell for no reason from " + before.dataset;
     }
     boolean commanded = view.map().header().commandCut() == view.map().header().catalogCut();

@@ -20,6 +20,11 @@ enum Layout {
     this.zones = zones;
   }
 
+  /** Two tasks need a node outside the ledger, which on five machines is a sixth. */
+  int nodesFor(Task task) {
+    return this == FIVE_MACHINES && (task == Task.DRAIN || task == Task.REPAIR) ? nodes + 1 : nodes;
+  }
+
   /** The zone of the machine named {@code m} and a number. */
   String zone(String machine) {
     return "z" + Integer.parseInt(machine.substring(1)) % zones;

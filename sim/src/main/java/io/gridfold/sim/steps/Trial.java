@@ -61,8 +61,6 @@ final class Trial {
     return Stream.of(Layout.values())
         .flatMap(layout ->
             Stream.of(Task.values())
-                .filter(task ->
-                    layout != Layout.FIVE_MACHINES || (task != Task.DRAIN && task != Task.REPAIR))
                 .map(task ->
                     new Scenario(
                         layout.name(),
@@ -77,7 +75,7 @@ final class Trial {
     this.task = task;
     this.fault = fault;
     Settings settings = Settings.tiny().with("tileRowsPerSecond", 8).with("tileMaxRows", 10_000L);
-    rig = Rig.start(world, settings, layout.nodes, layout.machines, layout::zone);
+    rig = Rig.start(world, settings, layout.nodesFor(task), layout.machines, layout::zone);
     cluster = rig.cluster();
     striker = new Striker(cluster);
     spread = new Spread(world, this::isAtFault);

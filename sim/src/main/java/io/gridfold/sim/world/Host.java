@@ -217,7 +217,7 @@ public final class Host {
   public void skewWallClock(long millis) {
     world.trace(() -> "SKEW " + label + " by " + millis + " ms");
     wallSkewMillis = millis;
-    world.everSkewed.add(this);
+    world.clockSetAtNanos.put(this, world.nowNanos());
     world.hadWrongClocks = true;
     world.largestSkewMillis = Math.max(world.largestSkewMillis, millis);
   }

@@ -4,9 +4,10 @@ import io.gridfold.env.NodeId;
 import io.gridfold.reading.Buckets;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -71,7 +72,7 @@ public final class World {
 
   long largestSkewMillis;
   boolean hadWrongClocks;
-  final Set<Host> everSkewed = new HashSet<>();
+  final Map<Host, Long> clockSetAtNanos = new HashMap<>();
 
   public World(long seed) {
     this.seed = seed;
@@ -158,9 +159,14 @@ public final class World {
     return nowMillis() + largestSkewMillis;
   }
 
-  /** How many of these nodes have ever had a wall clock that was set wrong. */
-  public long skewedClocks(Set<NodeId> among) {
-    return everSkewed.stream().map(Host::id).distinct().filter(among::contains).count();
+  /** How many of these nodes have a wrong wall clock, or had theirs set within so long. */
+  public long skewedClocks(Set<NodeId> among, long withinNanos) {
+    return clockSetAtNanos.entrySet().stream()
+        .filter(set -> set.getKey().wallSkewMillis != 0 || nowNanos - set.getValue() < withinNanos)
+        .map(set -> set.getKey().id())
+        .distinct()
+        .filter(among::contains)
+        .count();
   }
 
   public boolean hadWrongClocks() {

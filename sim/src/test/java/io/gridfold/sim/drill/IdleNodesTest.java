@@ -16,7 +16,6 @@ import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.drill.Fleet.Load;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage.ScanPage;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -75,9 +74,10 @@ class IdleNodesTest {
     assertTrue(tiles >= fewest && tiles <= most, tiles + " tiles");
   }
 
-  @Test
-  void aLayerSpreadsEvenlyOverMachinesThatHaveManyNodes() {
-    rig = Rig.start(world, FOUR_TILES, 5, 5);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aLayerSpreadsEvenlyOverMachinesThatHaveManyNodes(int founded) {
+    rig = Rig.start(world, FOUR_TILES, founded, founded);
     rig.health().await();
     for (int i = 0; i < 72; i++) {
       rig.cluster().join("shared-" + i / 12, List.of(new NodeId("n0")));
@@ -88,9 +88,18 @@ class IdleNodesTest {
             .flatMap(tile -> tile.replicas().stream())
             .collect(groupingBy(name -> member(name).machine(), counting()));
     assertEquals(6, byMachine.size(), byMachine::toString);
-    assertTrue(
-        Collections.max(byMachine.values()) - Collections.min(byMachine.values()) <= 1,
-        byMachine::toString);
+    // Beside three founders, two of these machines get a voter, whose work counts against them.
+    List<String> voting =
+        rig.health().inLedger("leader", "member").stream()
+            .map(Member::machine)
+            .filter(byMachine::containsKey)
+            .toList();
+    assertEquals(5 - founded, voting.size());
+    byMachine.forEach((machine, held) ->
+        byMachine.forEach((other, otherHeld) ->
+            assertTrue(
+                held <= otherHeld + 1 || (voting.contains(other) && !voting.contains(machine)),
+                byMachine::toString)));
   }
 
   @AfterEach
