@@ -47,6 +47,7 @@ final class VoucherCopy {
     try {
       if (voucher.read(Part.CLUSTER).length == 0
           && !voucher.wasElsewhere()
+          && Files.exists(folder.resolve(name))
           && CheckedFile.read(new FileDisk(folder), name) instanceof byte[] body) {
         LongBuffer in = ByteBuffer.wrap(body).asLongBuffer();
         long cluster = in.get();
