@@ -38,6 +38,12 @@ public enum Feature {
   /** A node that is out of touch says in its greeting which folders its ledger knows. */
   VOTERS_FOLDERS(2),
 
+  /** A file of the buffer names an entry of the ledger. */
+  BUFFER_ORIGINS(2),
+
+  /** The ledger lists the nodes that it went on without after a reboot. */
+  UNHEARD_NODES(2),
+
   /** A dataset keeps the quantity of its first line of line protocol. */
   QUANTITIES(2);
 

@@ -2,6 +2,8 @@ package io.gridfold.ledger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.gridfold.consensus.Group;
 import io.gridfold.env.NodeId;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param raft Raft's committed members, as the leader knew them at the last registration or later;
  *     null until a leader has recorded them
  * @param founderAddress where the founder was as the ledger grew from one voter; null if it did not
+ * @param unheard the nodes whose processes may follow another fork, and whose data nobody takes
  */
 public record Voters(
     @JsonProperty("current") List<NodeId> current,
@@ -22,23 +25,31 @@ public record Voters(
     @JsonProperty("changedAt") long changedAt,
     @JsonProperty("raft") @Nullable Group raft,
     @JsonProperty("founderAddress") @JsonInclude(JsonInclude.Include.NON_NULL)
-        @Nullable String founderAddress) {
+        @Nullable String founderAddress,
+    @JsonProperty("unheard")
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<NodeId> unheard) {
   public static final Voters NONE = new Voters(List.of(), List.of(), 0, null);
 
   public Voters(List<NodeId> current, List<NodeId> next, long changedAt, @Nullable Group raft) {
-    this(current, next, changedAt, raft, null);
+    this(current, next, changedAt, raft, null, List.of());
   }
 
   public Voters withFounderAt(@Nullable String address) {
-    return new Voters(current, next, changedAt, raft, address);
+    return new Voters(current, next, changedAt, raft, address, unheard);
+  }
+
+  public Voters withUnheard(List<NodeId> nodes) {
+    return new Voters(current, next, changedAt, raft, founderAddress, nodes);
   }
 
   public Voters moved(List<NodeId> nowCurrent, List<NodeId> nowNext, long cut) {
-    return new Voters(nowCurrent, nowNext, cut, raft, founderAddress);
+    return new Voters(nowCurrent, nowNext, cut, raft, founderAddress, unheard);
   }
 
   public Voters withRaft(Group committed) {
-    return new Voters(current, next, changedAt, committed, founderAddress);
+    return new Voters(current, next, changedAt, committed, founderAddress, unheard);
   }
 
   public static int majority(int members) {
