@@ -21,6 +21,7 @@ final class GeoJsonObject {
   @Nullable String id;
   boolean idIsText;
   @Nullable String radius;
+  private @Nullable Double radiusMetres;
   @Nullable String where;
   @Nullable Nest coordinates;
   @Nullable GeoJsonObject geometry;
@@ -28,18 +29,17 @@ final class GeoJsonObject {
   boolean hasFeatures;
 
   /** Hands over this geometry's rings and lines. Points and lines need their feature's radius. */
-  void forEachStroke(@Nullable String featureRadius, Consumer<Stroke> sink) {
+  void forEachStroke(@Nullable GeoJsonObject feature, Consumer<Stroke> sink) {
     switch (type) {
       case "Point", "MultiPoint" -> {
         long[] centres = atDepth(coordinates, type.equals("Point") ? 1 : 2).cornersE7;
         for (int at = 0; at < centres.length; at += 2) {
-          sink.accept(
-              Outlines.line(Arrays.copyOfRange(centres, at, at + 2), metres(featureRadius)));
+          sink.accept(Outlines.line(Arrays.copyOfRange(centres, at, at + 2), metres(feature)));
         }
       }
       case "LineString", "MultiLineString" -> {
         for (Nest line : each(2)) {
-          sink.accept(Outlines.line(line.cornersE7, metres(featureRadius)));
+          sink.accept(Outlines.line(line.cornersE7, metres(feature)));
         }
       }
       case "Polygon", "MultiPolygon" -> {
@@ -52,7 +52,7 @@ final class GeoJsonObject {
         }
       }
       case "GeometryCollection" ->
-          nonEmpty(geometries).forEach(part -> part.forEachStroke(featureRadius, sink));
+          nonEmpty(geometries).forEach(part -> part.forEachStroke(feature, sink));
       default ->
           throw new BadInputException(
               "the type must be that of a GeoJSON geometry, such as Polygon, but is "
@@ -78,12 +78,16 @@ final class GeoJsonObject {
     return nest;
   }
 
-  private double metres(@Nullable String featureRadius) {
-    if (featureRadius == null) {
+  /** The text may be long, so it is read once for all of a feature's strokes. */
+  private double metres(@Nullable GeoJsonObject feature) {
+    if (feature == null || feature.radius == null) {
       throw new BadInputException(
           "a " + type + " must be in a Feature with the property radius, in metres");
     }
-    return Outlines.metres(featureRadius);
+    if (feature.radiusMetres == null) {
+      feature.radiusMetres = Outlines.metres(feature.radius);
+    }
+    return feature.radiusMetres;
   }
 
   static List<GeoJsonObject> nonEmpty(@Nullable List<GeoJsonObject> geometries) {

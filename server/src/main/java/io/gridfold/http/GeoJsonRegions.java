@@ -253,7 +253,7 @@ final class GeoJsonRegions {
       throw new BadInputException("it has no geometry");
     }
     var strokes = new ArrayList<Stroke>();
-    geometry.forEachStroke(feature.radius, stroke -> strokes.add(leased(stroke)));
+    geometry.forEachStroke(feature, stroke -> strokes.add(leased(stroke)));
     // A name such as "Mitte" is the file's own property, unless there are tags that it may
     // misspell.
     if (feature.where != null
