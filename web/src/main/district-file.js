@@ -1,7 +1,6 @@
 // Reads a GeoJSON file of districts or roads, and keeps it for as long as the tab lasts.
 import { ask } from "./api.js";
 import { state } from "./state.js";
-import { hasTags } from "./tag-filter.js";
 
 /**
  * @typedef {{name: string, index: number, feature: GeoJSON.Feature}} District its index in the
@@ -58,9 +57,7 @@ export async function readDistricts(file) {
   const indexes = new Map(all.map((feature, i) => [feature, i]));
   const districts = features.map((given, i) => {
     const { id, properties, geometry } = given;
-    // In a dataset without tags, a `where` with no colon means something else.
-    const text = nameOf(properties?.where);
-    const where = ((hasTags() || text.includes(":")) && text) || undefined;
+    const where = nameOf(properties?.where) || undefined;
     const name = nameOf(properties?.[key]) || nameOf(id) || `Feature ${i + 1}`;
     const radius = properties?.radius ?? USUAL_RADIUS_METRES;
     /** @type {GeoJSON.Feature} */
