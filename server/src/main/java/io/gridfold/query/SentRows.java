@@ -3,6 +3,7 @@ package io.gridfold.query;
 import io.gridfold.reading.RowHash;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
+import io.gridfold.tile.Crowd;
 import java.util.Arrays;
 
 /**
@@ -21,6 +22,11 @@ final class SentRows {
 
   private int leftOut;
 
+  /** In a {@link Crowd}, the pass that those hashes are of. Earlier ones have been sent whole. */
+  private int pass;
+
+  private boolean exact = true;
+
   /** Prepares for a cursor that begins the section anew. False if too many rows have been sent. */
   boolean beginAgain() {
     if (size > MOST_ROWS) {
@@ -33,12 +39,23 @@ final class SentRows {
 
   /** Forgets the section, and says whether exactly the earlier cursors' rows were left out. */
   boolean endSection() {
-    boolean exact = leftOut == earlier;
+    exact &= leftOut == earlier;
+    pass = 0;
     hashes = new long[0];
     size = 0;
     earlier = 0;
     leftOut = 0;
     return exact;
+  }
+
+  /** The same as {@link #unsent} for a page of a {@link Crowd}, which has rows. */
+  StoredRows unsentOfCrowd(StoredRows page) {
+    int own = Crowd.passOf(page.rows(), 0);
+    if (own > pass) {
+      endSection();
+      pass = own;
+    }
+    return own < pass ? StoredRows.NONE : unsent(page);
   }
 
   /** Those of a page's rows that have not been sent, which now count as sent. */

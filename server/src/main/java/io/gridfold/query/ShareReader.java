@@ -5,11 +5,13 @@ import io.gridfold.env.Backoff;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Feature;
 import io.gridfold.peer.BulkCalls;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;
+import io.gridfold.tile.Crowd;
 import io.gridfold.tile.TileMessage.NextPage;
 import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.ScanPage;
@@ -46,6 +48,7 @@ final class ShareReader {
   private final Scan scan;
   private final Listener listener;
   private final SentRows sent = new SentRows();
+  private final boolean crowdsHavePasses;
 
   /** Those that have failed since the last page, as often as they have. */
   private final List<NodeId> failed = new ArrayList<>();
@@ -76,6 +79,7 @@ final class ShareReader {
     this.listener = listener;
     rest = List.of(share.clip());
     node = context.self();
+    crowdsHavePasses = context.map().has(Feature.CROWDS_IN_PASSES);
   }
 
   /** Takes the replica that has failed least, and among equals one that is least often busy. */
@@ -199,14 +203,15 @@ final class ShareReader {
       deliver(StoredRows.NONE);
       return;
     }
-    context.loop().offload(context.env().heavy(), () -> decode(reply.rows()), Runnable::run);
+    boolean crowd = crowdsHavePasses && Crowd.isIn(rest.getFirst());
+    context.loop().offload(context.env().heavy(), () -> decode(reply.rows(), crowd), Runnable::run);
   }
 
   /** Runs off the main loop, and gives what that is to do next. */
-  private Runnable decode(byte[] bytes) {
+  private Runnable decode(byte[] bytes, boolean crowd) {
     try {
       StoredRows all = StoredRows.decode(bytes);
-      StoredRows rows = scan.mayRepeat() ? all : sent.unsent(all);
+      StoredRows rows = scan.mayRepeat() ? all : crowd ? sent.unsentOfCrowd(all) : sent.unsent(all);
       return () -> deliver(rows);
     } catch (RuntimeException thrown) {
       Refusal refusal = ReadFailures.refusal(context.loop(), thrown);

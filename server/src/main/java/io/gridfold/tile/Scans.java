@@ -71,7 +71,7 @@ public final class Scans {
 
     Paging(Scannable version, ScanStart start) {
       this.version = version;
-      mayBeginAgain = !start.scan().mayRepeat() && start.scan().sensor() == null;
+      mayBeginAgain = !start.scan().mayRepeat();
       cursor = new SectionCursor(version, start.scan(), start.boxes(), start.sectionRows());
     }
   }
@@ -225,10 +225,7 @@ public final class Scans {
     memory.setCursors(withCursors.size());
   }
 
-  /**
-   * A reader then begins its section again. One that would repeat its rows might never end, and one
-   * sensor's sections may have more rows than it remembers.
-   */
+  /** A reader then begins its section again. One that would repeat its rows might never end. */
   private void dropIdleCursors() {
     for (Held held : List.copyOf(withCursors)) {
       evictor.later();

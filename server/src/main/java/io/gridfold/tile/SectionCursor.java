@@ -19,10 +19,32 @@ final class SectionCursor {
   /** A page ends, even empty, after so many counts. */
   private static final int MOST_COUNTS = 64;
 
+  /** A sensor's sections are larger, as long as it has no more than one in so many of such rows. */
+  private static final int SENSORS_ROWS_ONE_IN = 256;
+
+  private static final int FEW_ROWS = 16_000;
+
+  /** Counts a sensor's rows in the first box before any is given. */
+  private static final class Probe {
+    final TileVersion.Cursor cursor;
+
+    /** All that it has found, until that is more than a page. */
+    final ArrayDeque<StoredRows> found = new ArrayDeque<>();
+
+    long rows;
+
+    Probe(TileVersion.Cursor cursor) {
+      this.cursor = cursor;
+    }
+  }
+
   private final Scannable version;
   private final Scan scan;
-  private final long sectionRows;
   private final ArrayDeque<Box> rest;
+  private long sectionRows;
+  private final long mostGiven;
+  private boolean probes;
+  private @Nullable Probe probe;
   private TileVersion.@Nullable Cursor section;
 
   SectionCursor(Scannable version, Scan scan, List<Box> boxes, long sectionRows) {
@@ -30,6 +52,8 @@ final class SectionCursor {
     this.scan = scan;
     this.sectionRows = sectionRows;
     rest = new ArrayDeque<>(boxes);
+    probes = scan.sensor() != null;
+    mostGiven = Math.max(sectionRows / SENSORS_ROWS_ONE_IN, FEW_ROWS);
   }
 
   /** The boxes that are not finished. The last page's rows are from the first. */
@@ -41,7 +65,11 @@ final class SectionCursor {
   StoredRows next(int maxRows) {
     long searchedRows = 0;
     for (int counts = 0; !rest.isEmpty(); ) {
-      if (section != null) {
+      if (probe != null) {
+        if (!advance(probe, maxRows)) {
+          break;
+        }
+      } else if (section != null) {
         if (section.nextStored(maxRows) instanceof StoredRows rows) {
           return rows;
         }
@@ -56,6 +84,26 @@ final class SectionCursor {
     return StoredRows.NONE;
   }
 
+  /** Searches as much as for one page, and returns whether that has settled it. */
+  private boolean advance(Probe begun, int maxRows) {
+    StoredRows page = begun.cursor.nextStored(maxRows);
+    begun.rows += page == null ? 0 : page.rows().size();
+    if (page == null) {
+      section =
+          begun.rows <= maxRows ? _ -> begun.found.poll() : version.scan(rest.getFirst(), scan);
+    } else if (begun.rows > mostGiven) {
+      sectionRows = mostGiven;
+      probes = false;
+    } else {
+      if (page.rows().size() > 0 && begun.rows <= maxRows) {
+        begun.found.add(page);
+      }
+      return false;
+    }
+    probe = null;
+    return true;
+  }
+
   /** Returns the rows of the section that it has begun, if any. */
   private long beginOrHalve(Box whole) {
     Box box = scan.hours() instanceof Hours hours ? hours.trim(whole) : whole;
@@ -66,12 +114,18 @@ final class SectionCursor {
       return 0;
     }
     rest.push(box);
-    section = version.scan(box, scan);
+    if (Crowd.isIn(box) && !scan.mayRepeat()) {
+      section = new Crowd(() -> version.scan(box, scan));
+    } else if (probes && rows > mostGiven) {
+      probe = new Probe(version.scan(box, scan));
+    } else {
+      section = version.scan(box, scan);
+    }
     return rows;
   }
 
   /** None for one point at one instant. */
-  private static List<Box> halves(Box box) {
+  static List<Box> halves(Box box) {
     long from = box.fromMillis();
     long until = box.untilMillis();
     long time = from + (until - from) / 2;

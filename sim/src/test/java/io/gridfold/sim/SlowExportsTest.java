@@ -19,7 +19,6 @@ import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
 import io.gridfold.store.SpilledVersion;
-import io.gridfold.tile.TileMessage.NextPage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -111,9 +110,8 @@ class SlowExportsTest {
     read.forEach((export, first) -> assertEquals(rows, first + count(export)));
   }
 
-  /** Its sections can have more rows than its reader remembers, which would then break off. */
   @Test
-  void oneSensorsExportKeepsItsCursorAmongThem() {
+  void slowExportsOfOneSensorFinishAndKeepNoOtherOut() {
     world = new World(1);
     rig = Rig.start(world, settings.with("checkpointNanos", SECONDS), 1, 1);
     node = rig.anyNode();
@@ -129,26 +127,15 @@ class SlowExportsTest {
     rig.insist("a write", outcome -> rig.client().write(node, batch, outcome));
     world.runFor(10 * SECONDS);
     Scan ofMeter = Scan.ALL.ofSensor("meter");
-    Export own =
-        await(() -> node.service().orElseThrow().export("speed", List.of(Box.ALL), ofMeter)).join();
-    long first = await(own::next).join().orElseThrow().rows().size();
-    world
-        .network()
-        .setWrapper((_, message) -> {
-          assertFalse(
-              message instanceof NextPage ask
-                  && ask.cursor() > 0
-                  && ask.start() != null
-                  && ask.start().scan().sensor() != null,
-              "it began again");
-          return message;
-        });
-    for (int others = 0; others < 40; others++) {
-      var _ = await(open()::next);
+    var read = new LinkedHashMap<Export, Integer>();
+    while (read.size() < 80) {
+      Export own =
+          await(() -> node.service().orElseThrow().export("speed", List.of(Box.ALL), ofMeter))
+              .join();
+      read.put(own, await(own::next).join().orElseThrow().rows().size());
     }
-    world.runFor(3 * SECONDS);
-    assertTrue(first < 8_000);
-    assertEquals(8_000, first + count(own));
+    assertEquals(8_101, count(open()));
+    read.forEach((own, first) -> assertEquals(8_000, first + count(own)));
   }
 
   @Test
