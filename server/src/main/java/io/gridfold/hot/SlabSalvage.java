@@ -6,8 +6,10 @@ import io.gridfold.reading.Rows;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,9 +69,7 @@ public final class SlabSalvage {
   public void read(Consumer<Rows> saved, Consumer<Loss> losses) {
     for (SlabFile file : files) {
       long lostRows = file.rows();
-      SlabVersion version = StoredSlab.apart(new SlabFiles(withEarlierParts(file))).version();
-      var rows =
-          new ScannedRows(new SlabScan(version, file.bounds(), 1, SlabScan.MOST_ROWS, _ -> {}));
+      ScannedRows rows = scan(file, _ -> {});
       while (next(rows) instanceof Rows some) {
         lostRows -= some.size();
         saved.accept(some);
@@ -80,6 +80,20 @@ public final class SlabSalvage {
                 file.source.name() + " has damaged pages, or needs a file that has", lostRows));
       }
     }
+  }
+
+  /** A way to each file's rows, which throws at any damage. */
+  public List<Supplier<Iterator<Rows>>> cursors() {
+    Consumer<DamagedFileException> fail =
+        damage -> {
+          throw damage;
+        };
+    return files.stream().<Supplier<Iterator<Rows>>>map(file -> () -> scan(file, fail)).toList();
+  }
+
+  private ScannedRows scan(SlabFile file, Consumer<DamagedFileException> onDamage) {
+    SlabVersion version = StoredSlab.apart(new SlabFiles(withEarlierParts(file))).version();
+    return new ScannedRows(new SlabScan(version, file.bounds(), 1, SlabScan.MOST_ROWS, onDamage));
   }
 
   private static @Nullable Rows next(ScannedRows rows) {

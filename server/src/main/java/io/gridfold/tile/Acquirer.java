@@ -50,6 +50,7 @@ final class Acquirer {
   private final RowSource rowSource;
   private final CopyCheck copyCheck;
   private final CopyPace pace;
+  private final SetAsideSweep sweep;
   private final BulkCalls fetches;
   private final Pacer pacer;
   private final Pacer retrier;
@@ -84,6 +85,7 @@ final class Acquirer {
     pace = new CopyPace(context);
     fetches = new BulkCalls(context.loop(), context.peers());
     room = new CopyRoom(context, tiles.reserve);
+    sweep = new SetAsideSweep(context, rowSource, room);
     pacer = new Pacer(context.loop(), () -> Tuning.MILLIS, this::startSome);
     retrier = new Pacer(context.loop(), () -> RETRY_NANOS, this::startSome);
     copiesCounter =
@@ -229,6 +231,7 @@ final class Acquirer {
       } else if ((tile.isPlanned() || replica.hasNoPeer())
           ? !tiles.reserve.allowsMore()
           : !room.isWorthAsking(replica)) {
+        sweep.wake();
         fail("the disk is nearly full");
       } else if (tile.isPlanned()) {
         new HandOver(context, this).start(rowSource);

@@ -58,10 +58,15 @@ final class CopyRoom {
     unwrittenBytes.remove(replica);
   }
 
+  /** Whether some copy that is still needed did not fit. */
+  boolean isShort() {
+    shortages.keySet().removeIf(replica -> replica.retired || replica.follower != null);
+    return !shortages.isEmpty();
+  }
+
   /** For the status. It names a full disk anyway. */
   List<String> warnings() {
-    shortages.keySet().removeIf(replica -> replica.retired || replica.follower != null);
-    return shortages.isEmpty() || !unwrittenBytes.isEmpty() || !reserve.allowsMore()
+    return !isShort() || !unwrittenBytes.isEmpty() || !reserve.allowsMore()
         ? List.of()
         : List.of(
             "The disk of node "

@@ -2,7 +2,6 @@ package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.SECONDS;
 import static io.gridfold.sim.ForkScene.paths;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.cluster.Member;
@@ -26,12 +25,11 @@ class SetAsideRoomTest {
     paths(node, "(tiles|intake)/(chain|stamp-).*").forEach(disk::loseFile);
     long tileBytes = paths(node, "tiles/.*").stream().mapToLong(disk.durable()::size).sum();
     disk.fill(Scene.oneTile().tuning().reserveBytes() + tileBytes / 2);
-    scene.world.runFor(10 * SECONDS);
-    assertFalse(paths(node, "tiles/set-aside/.*").isEmpty());
+    assertTrue(
+        scene.world.runUntil(() -> !paths(node, "tiles/set-aside/.*/why").isEmpty(), 10 * SECONDS));
   }
 
   @Test
-  @ExpectedToFail("the tile stays on two copies")
   void aNodeWhoseOldFilesWereSetAsideHealsOnATightDisk() {
     assertHeals();
   }
