@@ -16,10 +16,6 @@ These leads come from reading, unless they say otherwise. None has a test.
 
 ## Copies and losses
 
-- `IntakeReplica.repair` counts a chunk that no running node has as held, so an emptied node can be ready while that chunk's only disk is down.
-- With one zone full and another down, `Prefixes.replicasFor` may let writes be acknowledged in one zone.
-- With four nodes, a hung member and a drain, `canBeSpared` does not count the draining node, so the drain may neither end nor pause.
-- `FirstCheck` counts any replica that is up, even one that lacks the tile. `--may-stop` does not look at ended certificates.
 - Losses, acceptances and full zones have not run amid an upgrade.
 
 ## Memory

@@ -228,6 +228,9 @@ public interface Service extends Changes {
   @Nullable String clusterId();
 
   /** Whether this node has caught up and has lately reached a majority. */
+  boolean serves();
+
+  /** Whether it serves, and no other machine may have the last copy of what it should hold. */
   boolean isReady();
 
   /** What this node waits for, while it is not ready. */

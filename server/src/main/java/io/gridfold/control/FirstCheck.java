@@ -50,10 +50,6 @@ public final class FirstCheck {
     }
   }
 
-  public boolean holdsBack() {
-    return obstacle() != null;
-  }
-
   /** Null if there is none. Ask only when the node is ready in every other way. */
   public @Nullable String obstacle() {
     // One that has clients leaves them only to a node that can take them.

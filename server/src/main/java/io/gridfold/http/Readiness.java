@@ -6,9 +6,9 @@ import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether this node is ready. A proxy that cannot poll {@code /readyz} may ask by a header that an
- * unready node do nothing. No other reply has the status 502, so the proxy may then pass even a
- * change on to another node. Any thread may call.
+ * Whether this node is ready. A proxy that cannot poll {@code /readyz} may ask by a header that a
+ * node which cannot serve do nothing. No other reply has the status 502, so the proxy may then pass
+ * even a change on to another node. Any thread may call.
  */
 final class Readiness {
   private static final AsciiString IF_READY = AsciiString.cached("gridfold-if-ready");
@@ -34,7 +34,9 @@ final class Readiness {
 
   /** Says whether it has replied. */
   boolean declines(Exchange exchange) {
-    if (exchange.request.headers().contains(IF_READY) && whyUnready() instanceof HttpError why) {
+    if (exchange.request.headers().contains(IF_READY)
+        && (obstacle != null || !service.serves())
+        && whyUnready() instanceof HttpError why) {
       exchange.replyHeaders.set(DECLINED, "unready");
       exchange.reply(HttpResponseStatus.BAD_GATEWAY, Json.TYPE, why.toJson());
       return true;

@@ -43,8 +43,6 @@ final class NodeService implements Service {
    */
   private static final int EARLY_QUERIES_A_CORE = 48;
 
-  private static final String CHECKING =
-      "this node serves, but is still checking files of which only one other machine has a copy";
   private static final String STARTING = "this node is starting";
 
   /** What the process has to warn of, beside what the node itself finds. */
@@ -66,6 +64,7 @@ final class NodeService implements Service {
   private final CompletableFuture<RunningNode> listened = new CompletableFuture<>();
   private volatile @Nullable RunningNode running;
   private volatile long tokensDigest;
+  private volatile boolean warm;
   private volatile boolean ready;
   private volatile long checkedAtNanos;
 
@@ -100,11 +99,14 @@ final class NodeService implements Service {
                 caughtUp = true;
               }
               checkedAtNanos = env.loop().nanoTime();
-              boolean warm = serves && whileWarming == null;
-              ready = warm && !started.roles.firstCheck.holdsBack();
+              warm = serves && whileWarming == null;
+              String why =
+                  warm
+                      ? started.roles.firstCheck.obstacle()
+                      : level ? "this node is warming up" : started.whyUnready();
+              ready = why == null;
               started.roles.setReady(warm);
-              whyUnready =
-                  warm ? CHECKING : level ? "this node is warming up" : started.whyUnready();
+              whyUnready = why == null ? whyUnready : why;
               started.roles.heart.setWarnings(
                   Stream.concat(started.warnings().stream(), warnings.stream()).toList());
               started.roles.heart.setTokensDigest(tokensDigest);
@@ -299,12 +301,17 @@ final class NodeService implements Service {
 
   @Override
   public String whyUnready() {
-    return ready && isStuck() ? "this node's main loop stands still" : whyUnready;
+    return warm && isStuck() ? "this node's main loop stands still" : whyUnready;
   }
 
   @Override
   public boolean isReady() {
     return ready && !isStuck();
+  }
+
+  @Override
+  public boolean serves() {
+    return warm && !isStuck();
   }
 
   private boolean isStuck() {

@@ -68,6 +68,7 @@ final class MemoryService implements Service {
   volatile Sending lastSending;
   volatile long tokensDigest;
   volatile Refusal refusal;
+  volatile boolean checking;
   volatile String overloaded = "";
   volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
   volatile int failingPage = -1;
@@ -433,8 +434,13 @@ final class MemoryService implements Service {
   }
 
   @Override
-  public boolean isReady() {
+  public boolean serves() {
     return refusal == null;
+  }
+
+  @Override
+  public boolean isReady() {
+    return serves() && !checking;
   }
 
   @Override

@@ -123,9 +123,7 @@ final class PairTest {
     health.awaitPair(scene.world.nowNanos());
     List.of(leader, other).forEach(node -> node.host().reboot());
     long dueNanos = scene.world.nowNanos() + 5 * SECONDS;
-    assertTrue(
-        scene.world.runUntil(
-            () -> leader.service().isPresent() && other.service().isPresent(), 5 * SECONDS));
+    assertTrue(scene.world.runUntil(() -> leader.serves() && other.serves(), 5 * SECONDS));
     for (Member node : List.of(leader, other)) {
       scene.write(node, scene.newReadings(5));
       scene.export(node);
@@ -133,6 +131,7 @@ final class PairTest {
     assertTrue(scene.world.nowNanos() <= dueNanos, "one serves late");
     health.await(() -> health.warns("still checking their files"), "the status does not say so");
     for (int i = 0; !leader.isReady() || !other.isReady(); i++) {
+      assertTrue(leader.serves() && other.serves(), "one declines requests");
       assertTrue(i < 20_000, "one stays unready");
       scene.world.runFor(SECONDS / 10);
     }

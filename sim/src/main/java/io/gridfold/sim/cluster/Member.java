@@ -65,6 +65,10 @@ public final class Member {
     return Objects.requireNonNull(load);
   }
 
+  public boolean serves() {
+    return service().filter(Service::serves).isPresent();
+  }
+
   public boolean isReady() {
     return !host.isPaused() && service().map(Service::isReady).orElse(false);
   }
