@@ -62,6 +62,16 @@ tests:
         eval_time: 9m
         exp_samples: [{ labels: '{instance="a"}', value: 1 }]
 
+  - name: a sync never ends
+    interval: 1m
+    input_series:
+      - { series: 'gridfold_disk_hung_checks_total{instance="a"}', values: 0+0x2 0+600x6 }
+      - { series: 'gridfold_disk_hung_checks_total{instance="b"}', values: 0+0x9 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="GridfoldDiskHangs",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{ labels: '{instance="a"}', value: 1 }]
+
   - name: a new list of tokens is mistyped
     interval: 1m
     input_series:

@@ -69,6 +69,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A sync on {{ $labels.instance }} takes over 100 ms at p99."
+      - alert: GridfoldDiskHangs
+        expr: rate(gridfold_disk_hung_checks_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} stands still. Run 'gridfold status'."
       - alert: GridfoldFilesDamaged
         expr: >-
           increase(gridfold_damaged_tiles_total[1h]) > 0

@@ -8,6 +8,7 @@ import io.gridfold.ledger.Voters;
 import io.gridfold.peer.PeerMessage.Ping;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,7 @@ final class Isolation {
 
   private final Context context;
   private final BooleanSupplier raftIsBusy;
+  private final LongConsumer hungCounter;
 
   /** Counted in steps, so that this node's own pause adds nothing. */
   private long outOfTouchNanos;
@@ -46,6 +48,9 @@ final class Isolation {
   Isolation(Context context, BooleanSupplier raftIsBusy) {
     this.raftIsBusy = raftIsBusy;
     this.context = context;
+    hungCounter =
+        context.counter(
+            "gridfold_disk_hung_checks_total", "Checks that found the disk standing still.");
   }
 
   boolean isCutOff() {
@@ -118,6 +123,7 @@ final class Isolation {
     long call = context.env().disk().oldestCall();
     diskCallNanos = call != 0 && call == diskCall ? diskCallNanos + nanos : 0;
     diskCall = call;
+    hungCounter.accept(isDiskHung() ? 1 : 0);
     watchOtherVoters(nanos);
     if (isStalled() && !was) {
       LOG.warn("{} counts as down, because its disk stands still", context.self());

@@ -105,6 +105,7 @@ final class FailingNodeTest {
     scene.feed(leader, 35 * SECONDS);
     boolean named = health.warns("disk") || !health.shows(faulty, "up");
     assertTrue(named || !faulty.isReady(), "it looks well");
+    assertTrue(scene.world.meters().count("gridfold_disk_hung_checks_total") > 0);
   }
 
   @ParameterizedTest
