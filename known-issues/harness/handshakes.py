@@ -52,6 +52,7 @@ def flood(sources: list[str], host: str, cores: list[int]) -> None:
 
 
 def trial(addresses: int) -> Verdict:
+    """With no address of its own, the flood shares that of the probes."""
     own, *others = sorted(os.sched_getaffinity(0))
     if not others:
         raise NoTrial("it needs two cores")
@@ -75,8 +76,9 @@ def trial(addresses: int) -> Verdict:
     require("the founding", lambda: served("POST", "/v1/bootstrap") or served("GET", "/readyz"), 120)
     require("a ready node", lambda: served("GET", "/readyz"), 120)
     subprocess.run(["taskset", "-acp", str(own), str(node.process.pid)], check=True, capture_output=True)
+    sources = [address(9 + i) for i in range(addresses)] or ["0.0.0.0"]
     for _ in range(0 if CONTROL else 3):
-        process = multiprocessing.Process(target=flood, args=([address(9 + i) for i in range(addresses)], node.host, others))
+        process = multiprocessing.Process(target=flood, args=(sources, node.host, others))
         process.start()
         cleanup.callback(process.join)
         cleanup.callback(process.kill)
