@@ -21,9 +21,7 @@ These leads come from reading, unless they say otherwise. None has a test.
 ## Memory
 
 - A replica with no room holds no pin, and cannot take an export over.
-- `ScanPins.inStore` calls `store.current()` on the main loop, which can throw `OutdatedException`.
 - Each stage of a write can still hold one outsize copy.
-- Seen: 90,000 sensors with ids of 64 bytes get 413 at 512m, where the limits say about 100,000.
 
 ## Backups
 
