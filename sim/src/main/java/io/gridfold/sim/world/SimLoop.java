@@ -2,6 +2,7 @@ package io.gridfold.sim.world;
 
 import io.gridfold.env.Loop;
 import java.util.ArrayDeque;
+import java.util.TreeMap;
 
 /** Runs tasks in the order given, with a short random gap before each. The world owns it. */
 final class SimLoop implements Loop {
@@ -9,6 +10,10 @@ final class SimLoop implements Loop {
 
   private final SimProcess process;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+
+  /** By when each is due. A pause shuffles their events, so each event takes the earliest. */
+  private final TreeMap<Long, ArrayDeque<Runnable>> heldUp = new TreeMap<>();
+
   private boolean awake;
   private boolean inTask;
 
@@ -24,14 +29,31 @@ final class SimLoop implements Loop {
   @Override
   public void execute(Runnable task) {
     if (process.taskNanos > 0) {
-      deliver(process.taskNanos, task);
+      heldUp
+          .computeIfAbsent(process.world.nowNanos() + process.taskNanos, _ -> new ArrayDeque<>())
+          .add(task);
+      deliver(process.taskNanos, this::runEarliestHeldUp);
       return;
     }
-    tasks.add(task);
+    if (heldUp.headMap(process.world.nowNanos()).isEmpty()) {
+      tasks.add(task);
+    } else {
+      heldUp.computeIfAbsent(process.world.nowNanos(), _ -> new ArrayDeque<>()).add(task);
+      tasks.add(this::runEarliestHeldUp);
+    }
     if (!awake) {
       awake = true;
       runNextLater();
     }
+  }
+
+  private void runEarliestHeldUp() {
+    ArrayDeque<Runnable> earliest = heldUp.firstEntry().getValue();
+    Runnable task = earliest.remove();
+    if (earliest.isEmpty()) {
+      heldUp.pollFirstEntry();
+    }
+    task.run();
   }
 
   @Override

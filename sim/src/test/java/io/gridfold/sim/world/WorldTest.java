@@ -44,6 +44,27 @@ class WorldTest {
   }
 
   @Test
+  void soItDoesForWhatASlowSyncHeldUp() {
+    var world = new World(1);
+    Host host = world.addHost("a");
+    host.setSyncNanos(100 * MILLIS);
+    var onLoop = new ArrayList<Integer>();
+    List<Integer> order = IntStream.range(0, 100).boxed().toList();
+    host.start(env ->
+        env.consensusLoop()
+            .execute(() -> {
+              write(env.disk(), "f", 1).close();
+              order.forEach(i -> env.loop().execute(() -> onLoop.add(i)));
+            }));
+    world.runFor(10 * MILLIS);
+    host.pause();
+    world.runFor(SECONDS);
+    host.resume();
+    world.runFor(SECONDS);
+    assertEquals(order, onLoop);
+  }
+
+  @Test
   void aPowerLossTakesAnyUnsyncedBytesAndNoSyncedOnes() {
     Set<Long> sizes =
         sizesAfterPowerLoss(disk -> {
