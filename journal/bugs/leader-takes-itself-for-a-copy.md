@@ -16,8 +16,8 @@ The first test passed without the fix, under the tiny settings.
 **What else the sweep showed.** It had staggered starts, slow syncs, pauses, and late and lost messages.
 
 - One founding took over 60 s, with one election after another. It had syncs and delays of up to 0.3 s, stalls of up to 2 s, and lost messages.
-  Of 400 more under those conditions one did so too, and the median was 20.5 s. On 0.4.1 none did, and the median was 16.8 s. That is not explained yet.
+  Of 400 more under those conditions one did so too, and the median was 20.5 s. On 0.4.1 none did, and the median was 16.8 s. See [elections that outran a voter](elections-outrun-a-slow-voter.md).
 - In two, a node stopped for "different forks". The one that was traced did so just after a pause. By reading, the simulator is at fault:
-  a task handed to a loop after a slow sync is a timed event, and `SimProcess.resume` shuffles those, so cuts reach the view out of order. A real loop keeps the order. That is not mended yet.
+  a task handed to a loop after a slow sync is a timed event, and `SimProcess.resume` shuffles those, so cuts reach the view out of order. A real loop keeps the order. That is [mended](pause-shuffles-a-simulated-loop.md).
 
 **Test.** `FoundingTest.foundersThatAreGivenOtherNamesForTheirAddressesJoinAfterTheirLeader`.

@@ -102,6 +102,9 @@ public interface Consensus {
    */
   boolean isSettled();
 
+  /** What an operator must do about old or lost logs, or null. */
+  @Nullable String obstacle();
+
   /** The newest committed members that this node has stored, whether or not it is one of them. */
   Group known();
 

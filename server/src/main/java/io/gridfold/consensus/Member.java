@@ -77,6 +77,7 @@ final class Member implements RaftLoop.Listener, Transport {
   private long calledMillis;
   private long acceptedMillis;
   private int lostElections;
+  private long yieldsUntilMillis;
   private long ticks;
 
   Member(Env env, Options options, Log log, Applier applier, Random random, Participant owner) {
@@ -245,7 +246,7 @@ final class Member implements RaftLoop.Listener, Transport {
       case RaftAppend _, RaftSnapshot _ -> call(from, message, true);
       case RaftSnapshotOffer offer -> onOffer(from, offer);
       case RaftPreVoteAsk ask -> onPreVoteAsk(from, ask);
-      case RaftVoteAsk ask -> call(from, ask, guard.mayVote(ask.term(), ask.last()));
+      case RaftVoteAsk ask -> onVoteAsk(from, ask);
       case RaftHandOver _ -> call(from, message, mayStand());
       case RaftPreVote vote -> onPreVote(from, vote);
       case RaftVote _ -> phantoms.count(from, message);
@@ -309,9 +310,25 @@ final class Member implements RaftLoop.Listener, Transport {
     call(from, ask, succession.backs(from) && guard.mayVote(ask.term(), ask.last()));
   }
 
+  /**
+   * A voter gives its candidate as long as it would give itself. Otherwise quick voters begin terms
+   * faster than a slow one can sync its votes, and no election that needs that one ever ends.
+   */
+  private void onVoteAsk(NodeId from, RaftVoteAsk ask) {
+    int termBefore = state.term();
+    call(from, ask, guard.mayVote(ask.term(), ask.last()));
+    if (state.term() > termBefore && state.votedEndpoint() != null) {
+      yieldsUntilMillis = loop.millis() + nextBallotMillis();
+    }
+  }
+
+  private long nextBallotMillis() {
+    return RaftLoop.BALLOT_MILLIS << Math.min(lostElections++, 4);
+  }
+
   /** Puts in this member's claim if it may stand, and says whether it may ask for pre-votes. */
   private boolean claimLead() {
-    if (!mayStand()) {
+    if (!mayStand() || loop.millis() < yieldsUntilMillis) {
       return false;
     }
     succession.weigh(self, rollCall.last());
@@ -380,6 +397,7 @@ final class Member implements RaftLoop.Listener, Transport {
     }
     electionTimeout.onHeartbeat();
     rollCall.tick();
+    owner.onObstacle(rollCall.obstacle());
     loop.after(RaftLoop.HEARTBEAT_MILLIS, this::tick);
   }
 
@@ -405,6 +423,7 @@ final class Member implements RaftLoop.Listener, Transport {
     electionTimeout.onLeader(leader);
     if (leader != null) {
       lostElections = 0;
+      yieldsUntilMillis = 0;
       succession.onLeader(leader);
     }
     loop.callBack(() -> applier.show(leader, guard.known().voters()));
@@ -439,7 +458,7 @@ final class Member implements RaftLoop.Listener, Transport {
   @Override
   public void onCandidacy() {
     int term = state.term();
-    long waitMillis = RaftLoop.BALLOT_MILLIS << Math.min(lostElections++, 4);
+    long waitMillis = nextBallotMillis();
     loop.after(
         waitMillis + rollCall.latest().voters().indexOf(self) * RaftLoop.HEARTBEAT_MILLIS,
         () -> {
@@ -464,6 +483,7 @@ final class Member implements RaftLoop.Listener, Transport {
     loop.stop();
     log.close();
     owner.onSettled(false);
+    owner.onObstacle(null);
     applier.showNoLeader();
     proposals.forEach(result -> result.complete(false));
   }

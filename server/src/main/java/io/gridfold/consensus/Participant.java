@@ -51,6 +51,7 @@ final class Participant implements Consensus {
   private volatile boolean hasLog;
   private volatile boolean scrubDue;
   private volatile boolean settled;
+  private volatile @Nullable String obstacle;
   private volatile Group known = Group.founding(List.of());
 
   Participant(
@@ -215,6 +216,15 @@ final class Participant implements Consensus {
   @Override
   public Group known() {
     return known;
+  }
+
+  @Override
+  public @Nullable String obstacle() {
+    return obstacle;
+  }
+
+  void onObstacle(@Nullable String present) {
+    obstacle = present;
   }
 
   void onSettled(boolean isSettled) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -150,15 +151,20 @@ final class RollCall {
     return RaftModels.group(raft.state().effectiveGroupMembers());
   }
 
+  /** See {@link Consensus#obstacle}. */
+  @Nullable String obstacle() {
+    List<NodeId> lost = guard.settled() ? List.of() : guard.blankMajority(last());
+    return lost.isEmpty()
+        ? null
+        : ("the ledger's members %s, a majority, have lost their logs or have older ones, so committed entries may be gone."
+                + " %s will not vote. Put their folders back, give --seed with a node that still serves, or stop the cluster and salvage its"
+                + " data with `gridfold recover`. If you have put back older folders of all nodes on purpose, stop them and create the empty file ledger/trusted in each")
+            .formatted(lost, self);
+  }
+
   private void explainWait() {
-    List<NodeId> lost = guard.blankMajority(last());
-    if (!lost.isEmpty()) {
-      LOG.error(
-          "Ledger members {}, a majority, have lost their logs or have older ones, so committed entries may be gone."
-              + " {} will not vote. Put their folders back, or stop the cluster and salvage its"
-              + " data with `gridfold recover`. If you have put back older folders of all nodes on purpose, stop them and create the empty file ledger/trusted in each.",
-          lost,
-          self);
+    if (obstacle() instanceof String obstacle) {
+      LOG.error("Not ready: {}.", obstacle);
     } else if (guard.isFounded()) {
       LOG.warn(
           "{} is waiting to hear from ledger members {} before it votes. Start them; if one is lost"

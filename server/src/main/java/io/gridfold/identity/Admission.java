@@ -223,6 +223,9 @@ public final class Admission {
     if (trials.obstacle() instanceof String obstacle) {
       return obstacle;
     }
+    if (fence.consensus.obstacle() instanceof String obstacle) {
+      return obstacle;
+    }
     if (founding.knowsOfOne()) {
       return growth.obstacle(addresses.own());
     }

@@ -84,6 +84,14 @@ final class VoucherTest {
     assertEquals(ONE_WRITE, count(node(0)));
   }
 
+  @Test
+  void membersThatWaitOnOldFoldersSaySo() {
+    putOldFoldersBack(3, false);
+    assertEquals(REFUSED, count(node(0)));
+    String why = node(0).service().orElseThrow().whyUnready();
+    assertTrue(why.contains("ledger/trusted"), why);
+  }
+
   /** The start that fails has a later term than the newest log. */
   @Test
   void aStartThatNeverServedVouchesForNothing() {
