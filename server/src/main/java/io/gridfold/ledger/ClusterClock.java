@@ -57,6 +57,10 @@ public final class ClusterClock implements RoundTime {
   private long ownOffsetWhenAsked;
   private int asksInTouch;
   private volatile @Nullable Long agreedOffset;
+
+  /** The last agreed time that this node's own clock showed too. */
+  private @Nullable Long shownOffset;
+
   private volatile @Nullable Dispute dispute;
   private volatile boolean known;
   private boolean started;
@@ -150,6 +154,13 @@ public final class ClusterClock implements RoundTime {
     }
   }
 
+  @Override
+  public void onEnded(long round) {
+    if (round != toldRound) {
+      toldOffset = null;
+    }
+  }
+
   /** The time, or in a dispute the earliest that it may be. */
   public Instant earliest() {
     return Instant.ofEpochMilli(
@@ -171,7 +182,10 @@ public final class ClusterClock implements RoundTime {
     return Math.abs(agreedMillis - ownMillis) > OFF_MILLIS ? agreedMillis : ownMillis;
   }
 
-  /** One that has agreed on no time tells the one that it has kept, as a disputed one. */
+  /**
+   * Voters tell each other the time that they have kept, unless one of 0.5.0 might take it for
+   * agreed.
+   */
   public void onAsk(NodeId from, AskClock ask) {
     if (!started) {
       return;
@@ -179,7 +193,10 @@ public final class ClusterClock implements RoundTime {
     if (isVoter() && agreedOffset == null) {
       agree();
     }
-    Long kept = voters().contains(from) && dispute != null ? Long.valueOf(kept()) : agreedOffset;
+    Long kept =
+        voters().contains(from) && isVoter() && context.map().has(Feature.TIMED_ROUNDS)
+            ? Long.valueOf(kept())
+            : agreedOffset;
     context.send(
         from,
         new TellClock(
@@ -247,6 +264,10 @@ public final class ClusterClock implements RoundTime {
     heard.keySet().retainAll(voters());
     var all = new ArrayList<>(List.of(new Heard(ownOffset(), kept())));
     all.addAll(heard.values());
+    if (all.size() < Voters.majority(voters().size()) && agreedOffset != null && !isBehind()) {
+      // The voters have just changed, and too few have been heard to dispute the time.
+      return;
+    }
     long[] clocks = all.stream().mapToLong(Heard::own).filter(this::isSet).sorted().toArray();
     if (clocks.length == 0) {
       dispute = new Dispute(ownOffset(), ownOffset());
@@ -279,8 +300,14 @@ public final class ClusterClock implements RoundTime {
         : null;
   }
 
-  /** The time that it last agreed on, or else its clock as corrected before its start. */
+  /**
+   * The last agreed time that its own clock showed, or else its clock as corrected before its
+   * start. A time that only outvoted a steady clock must not outlast its majority.
+   */
   private long kept() {
+    if (shownOffset instanceof Long shown) {
+      return agreedOffset instanceof Long agreed && isNear(agreed, shown) ? agreed : shown;
+    }
     if (agreedOffset instanceof Long agreed) {
       return agreed;
     }
@@ -292,6 +319,9 @@ public final class ClusterClock implements RoundTime {
       behindAtNanos = context.nowNanos();
     }
     agreedOffset = offset;
+    if (isNear(offset, ownOffset())) {
+      shownOffset = offset;
+    }
     dispute = null;
     known = true;
   }

@@ -196,6 +196,11 @@ public final class Freshness {
     time = clock;
   }
 
+  /** The time on which the voters last agreed, or null. */
+  public @Nullable Long agreedMillis() {
+    return time == null ? null : time.toTell(false);
+  }
+
   private void tell(NodeId to, TellCut tell) {
     Long millis =
         time != null && view.map().has(Feature.TIMED_ROUNDS) ? time.toTell(tell.relay()) : null;
@@ -370,6 +375,9 @@ public final class Freshness {
       return;
     }
     round = null;
+    if (time != null) {
+      time.onEnded(ended.id);
+    }
     confirmedCut = Math.max(confirmedCut, cut);
     confirmedAtNanos = loop.nanoTime();
     long tookNanos = confirmedAtNanos - ended.startedAtNanos;

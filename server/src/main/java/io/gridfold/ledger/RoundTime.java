@@ -12,4 +12,6 @@ interface RoundTime {
 
   /** Takes the time of a reply to the round that is under way. */
   void onTold(long round, long millis);
+
+  void onEnded(long round);
 }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Refusal;
 import io.gridfold.intake.Flow;
 import io.gridfold.intake.IntakeMessage.Append;
+import io.gridfold.ledger.LedgerMessage.TimedCut;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.sim.client.Rig;
@@ -21,9 +22,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class WrongClockTest {
   private static final long YEAR = 365 * 86_400_000L;
@@ -151,9 +154,14 @@ class WrongClockTest {
     assertAllShow(rig, 0, 3);
   }
 
-  @Test
-  void norDoesAnyNodeWhileTheMembersClocksHaveDriftedApart() {
-    var scene = new Scene(start(Settings.tiny(), 5));
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norDoesAnyNodeWhileTheMembersClocksHaveDriftedApart(long seed) {
+    var scene = new Scene(start(seed, Settings.tiny(), 5));
     List<Member> drifting = scene.rig.health().inLedger("member");
     for (int i = 0; i < drifting.size(); i++) {
       for (int step = 0; step < 50 * (i + 1); step++) {
@@ -185,6 +193,65 @@ class WrongClockTest {
     assertTrue(rig.world().runUntil(() -> areReadyAndNeverWrong(rig, all), 30 * SECONDS));
     rig.world().runFor(SECONDS);
     assertAllShow(rig, 0, 3);
+  }
+
+  @Test
+  void aTimeThatOutvotedTheRightClockEndsWithItsMajority() {
+    var scene = new Scene(start(Settings.tiny(), 3));
+    List<Member> wrong = scene.rig.health().inLedger("member");
+    wrong.forEach(node -> node.host().skewWallClock(-3_600_000));
+    scene.world.runFor(3 * SECONDS);
+    wrong.getFirst().host().skewWallClock(-7_200_000);
+    scene.world.runFor(3 * SECONDS);
+    assertServeWithoutATime(scene);
+  }
+
+  @Test
+  void aTimeThatRoundsNoLongerTellIsForgotten() {
+    Rig rig = start(Settings.tiny(), 3);
+    rig.world()
+        .network()
+        .setWrapper((_, message) -> message instanceof TimedCut timed ? timed.tell() : message);
+    rig.cluster().members().forEach(node -> node.host().skewWallClock(-3_600_000));
+    rig.world().runFor(3 * SECONDS);
+    assertAllShow(rig, -3_600_000, 1);
+  }
+
+  /** What it last heard of the third's clock stood still with its own. */
+  @Test
+  void aFrozenMemberThatReachesOnlyOneOtherAnswersForNoOldNow() {
+    var scene = new Scene(start(Settings.tiny(), 3));
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    List<Member> apart = scene.rig.health().inLedger("member");
+    var hosts = apart.stream().map(Member::host).toList();
+    scene
+        .world
+        .network()
+        .setFilter(
+            (from, to, _) -> from.equals(to) || !hosts.contains(from) || !hosts.contains(to));
+    freeze(scene.rig, apart.subList(0, 1), true);
+    var offMillis = new ArrayList<Long>();
+    for (int look = 0; look < 100; look++, scene.world.runFor(SECONDS / 10)) {
+      scene.nodes().forEach(node -> askForNow(scene, node, offMillis::add));
+    }
+    assertFalse(offMillis.isEmpty());
+    assertEquals(List.of(), offMillis.stream().filter(off -> Math.abs(off) > 1_000).toList());
+  }
+
+  @Test
+  void aNodeKeepsTheTimeAsItBecomesAMember() {
+    Rig rig = start(Settings.tiny(), 4);
+    Member next = rig.health().inLedger("none").getFirst();
+    next.host().skewWallClock(-YEAR);
+    rig.world().runFor(2 * SECONDS);
+    rig.cluster().remove(rig.health().inLedger("member").getFirst());
+    var service = next.service().orElseThrow();
+    assertFalse(
+        rig.world()
+            .runUntil(
+                () -> Math.abs(service.now().toEpochMilli() - rig.world().nowMillis()) > 1_000,
+                30 * SECONDS));
+    assertTrue(rig.health().inLedger("leader", "member").contains(next));
   }
 
   @Test
@@ -309,7 +376,11 @@ class WrongClockTest {
   }
 
   private static Rig start(Settings settings, int nodes) {
-    Rig rig = Rig.start(new World(1), settings, nodes, nodes);
+    return start(1, settings, nodes);
+  }
+
+  private static Rig start(long seed, Settings settings, int nodes) {
+    Rig rig = Rig.start(new World(seed), settings, nodes, nodes);
     rig.health().await();
     rig.world().runFor(2 * SECONDS);
     return rig;
