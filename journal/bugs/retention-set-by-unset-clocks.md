@@ -10,15 +10,12 @@ With one machine gone, one such clock was enough for a longer retention. Nothing
 **Fix.** By an unset clock, a horizon falls only by as much as the retention grows, or to 0 if that is lifted. It never rises further than it did before, so nothing more is dropped.
 A shorter retention leaves it in place, and it catches up once the clocks are right.
 
-**What is left.** A dataset's first retention has no horizon to go by, and starts at 0. The status says so once the clocks are right, and setting it again ends that.
+**A first retention** has no horizon to go by, and started at 0 for good. Now a horizon that no set clock has placed leaps once every running member's clock is set, by the earliest of them.
+That trusts the clocks as setting it at that moment would, so all of them jumping from 1970 to a future year drops too much. Refusing the command would make `restore` fail, and going by the one clock that is set would trust a single one.
 
-| option | why not |
-| --- | --- |
-| leap once the clocks are set | clocks that jump from 1970 to a wrong year would drop everything, unasked |
-| go by the one clock that is set | no other agrees with it, and if it is ahead it drops everything |
-| refuse the command | a cluster whose clocks are never set could have no retention, and `restore` would fail there |
+**Late heartbeats** made a horizon fall by their delay when one other clock went back. For a fall, the middle clock now gives way to the voters' agreed time, which rests on round trips, if that is up to 30 s later.
 
 **Cost.** Where the clocks stay before 2025 and go back, only lifting the retention lowers the horizon to them.
 
 **Tests.** `RetentionTest.norDoesARetentionThatIsSetWhileClocksAreUnset` and `norOneThatIsLengthenedBesideTheUnsetClockOfAPair` failed before.
-`aFirstRetentionThatIsSetWhileClocksAreUnsetWorksOnceTheyAreRight` is expected to fail.
+So did `aFirstRetentionThatIsSetWhileClocksAreUnsetWorksOnceTheyAreRight` and `norBesideAMemberWhoseHeartbeatsComeLate`.

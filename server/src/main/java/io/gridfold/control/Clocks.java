@@ -3,6 +3,7 @@ package io.gridfold.control;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Voters;
 import java.util.ArrayList;
@@ -40,6 +41,20 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis, lo
             .sorted()
             .toArray();
     return new Clocks(told[0], told[(count - 1) / 2], byNow[count / 2], told[count - 1]);
+  }
+
+  /**
+   * The same for moving a horizon. A heartbeat may have been on its way for seconds, so the middle
+   * clock gives way to the voters' agreed time if that is a little later: it rests on round trips.
+   */
+  static @Nullable Clocks read(Context context, LastHeartbeats heartbeats) {
+    Clocks told = read(context.map(), heartbeats);
+    return told != null
+            && context.freshness().agreedMillis() instanceof Long agreed
+            && agreed > told.middleMillis
+            && agreed - told.middleMillis <= OFF_MILLIS
+        ? new Clocks(told.earliestMillis, told.earlyMiddleMillis, agreed, told.latestMillis)
+        : told;
   }
 
   /** A node with a wrong clock goes by the cluster's, which a second wrong one could mislead. */

@@ -71,12 +71,17 @@ final class Retention implements Policy {
   @Override
   public void plan(Draft draft) {
     unchanged.values().removeIf(one -> !one.dataset.equals(draft.map.dataset(one.dataset.id())));
-    if (Clocks.read(draft.map, heartbeats) instanceof Clocks clocks) {
+    if (Clocks.read(context, heartbeats) instanceof Clocks clocks) {
       var moves = new HorizonMoves(context, heartbeats, draft);
       for (Dataset dataset : draft.map.datasets()) {
         long retentionMillis = dataset.retentionMillis();
         long aheadMillis = dataset.horizonMillis() - clocks.highestHorizon(retentionMillis);
-        if (aheadMillis <= Math.min(retentionMillis, stepMillis(dataset))) {
+        if (retentionMillis > 0
+            && ClusterClock.isUnset(dataset.horizonMillis() + retentionMillis)
+            && !ClusterClock.isUnset(clocks.earliestMillis())) {
+          // It was set while the clocks were not, so this is the first time that it can be placed.
+          moves.raise(dataset, retentionMillis, clocks.lowestHorizon(retentionMillis));
+        } else if (aheadMillis <= Math.min(retentionMillis, stepMillis(dataset))) {
           follow(dataset, clocks, moves);
         } else if (draft.map.has(Feature.FALLING_HORIZONS)
             && !ClusterClock.isUnset(clocks.middleMillis())) {

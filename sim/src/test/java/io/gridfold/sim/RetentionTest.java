@@ -145,7 +145,6 @@ class RetentionTest {
   }
 
   @Test
-  @ExpectedToFail("the horizon fell")
   void norBesideAMemberWhoseHeartbeatsComeLate() {
     var distant = rig.health().inLedger("member").getLast().host();
     world.network().setDelay((from, _, _) -> from.equals(distant) ? 2 * SECONDS : 0);
@@ -236,7 +235,6 @@ class RetentionTest {
   }
 
   @Test
-  @ExpectedToFail("the horizon lags")
   void aFirstRetentionThatIsSetWhileClocksAreUnsetWorksOnceTheyAreRight() {
     skewAllClocks(-World.EPOCH_MILLIS);
     world.runFor(2 * SECONDS);
