@@ -196,16 +196,27 @@ public final class WriteGateway {
   private void dispatch(Batch batch) {
     for (TileHold hold : context.map().gaps().holds()) {
       if (hold.refusesWrites() && batch.tiles().contains(hold.tile())) {
-        for (Write write : batch.writes()) {
-          refuse(
-              write,
-              write.mayBeAdded() ? Reason.UNAVAILABLE : Reason.OVERLOADED,
-              Refusals.held(hold));
-        }
+        refuseFor(hold, batch);
         return;
       }
     }
     dispatcher.dispatch(batch);
+  }
+
+  /** The writes that only share the batch go on in another. */
+  private void refuseFor(TileHold hold, Batch batch) {
+    for (Write write : batch.writes()) {
+      if (batch.writes().size() > 1
+          && context.map().tiling(batch.dataset()).divide(write.rows()).stream()
+              .noneMatch(portion -> portion.shape().tile() == hold.tile())) {
+        enqueue(write);
+      } else {
+        refuse(
+            write,
+            write.mayBeAdded() ? Reason.UNAVAILABLE : Reason.OVERLOADED,
+            Refusals.held(hold));
+      }
+    }
   }
 
   /** Only a write that no batch may have added can be said to have stored nothing. */
