@@ -1,6 +1,7 @@
 package io.gridfold.api;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,12 @@ public record ClusterStatus(
     int tileCount,
     List<TileStatus> tiles,
     List<String> warnings) {
+  public ClusterStatus withWarning(String sentence) {
+    List<String> all = Stream.concat(warnings.stream(), Stream.of(sentence)).toList();
+    return new ClusterStatus(
+        node, fresh, cut, mergeLagMs, bufferBytes, nodes, tileCount, tiles, all);
+  }
+
   /**
    * One node.
    *

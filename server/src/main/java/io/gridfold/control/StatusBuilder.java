@@ -193,7 +193,8 @@ final class StatusBuilder {
     List<NodeId> older = Upgrade.below(Feature.LEVEL, map, heartbeats);
     if (!older.isEmpty()) {
       warnings.add(
-          "The newest features stay off until these nodes are up and upgraded: "
+          Upgrade.UNFINISHED
+              + "these nodes are up and upgraded: "
               + String.join(", ", names(older.subList(0, Math.min(older.size(), 10))))
               + ".");
     }

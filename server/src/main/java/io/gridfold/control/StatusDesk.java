@@ -49,7 +49,7 @@ public final class StatusDesk {
             reply ->
                 then.accept(
                     reply != null
-                        ? reply.status()
+                        ? Upgrade.warnedOf(reply.status(), context.map(), leader)
                         : builder(new LastHeartbeats(context)).withoutLeader(ownWarnings)));
   }
 

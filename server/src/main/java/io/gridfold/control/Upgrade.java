@@ -1,13 +1,27 @@
 package io.gridfold.control;
 
+import io.gridfold.api.ClusterStatus;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.NodeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Raises the ledger's feature level once the present start of every node has it. */
 record Upgrade(LastHeartbeats heartbeats) implements Policy {
+  static final String UNFINISHED = "The newest features stay off until ";
+
+  /** A leader of an earlier release knows of no higher level, so it does not warn of that. */
+  static ClusterStatus warnedOf(ClusterStatus status, ClusterMap map, @Nullable NodeId leader) {
+    if (map.header().featureLevel() >= Feature.LEVEL
+        || status.warnings().stream().anyMatch(warning -> warning.startsWith(UNFINISHED))) {
+      return status;
+    }
+    return status.withWarning(
+        UNFINISHED + "node " + leader + ", and perhaps others, are upgraded.");
+  }
+
   /** The nodes that keep the cluster from a level. A silent one may run any release. */
   static List<NodeId> below(int level, ClusterMap map, LastHeartbeats heartbeats) {
     return map.header().featureLevel() >= level
