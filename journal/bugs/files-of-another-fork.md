@@ -1,4 +1,4 @@
-# Files of another fork in a stamped part (open for `intake`)
+# Files of another fork in a stamped part
 
 **Found by** reading, and then shown in the simulation.
 
@@ -8,6 +8,8 @@
 
 **Fix.** A tile is set aside if the ledger lacks the entry that its manifest names, whatever the stamp.
 
-**What is left.** A file of the buffer. The ledger has no checksum of a chunk, and adding one changes the layout of `ChunkRef` on the wire. That is possible, and was not tried.
+From level 2 on, each file of the buffer begins with a record that names an entry too, and is judged in the same way, also by `recover`. A checksum of each chunk in the ledger would have changed a layout on the wire.
 
-**Test.** `TwoForksTest.soIsAPartOfAFolder`, whose new case fails without the fix. `MixedForksTest.aBuffersFileOfAnotherForkIsInNoAnswer` is expected to fail.
+**What is left.** A file from before the upgrade, or one whose first record is damaged, names no entry.
+
+**Test.** `TwoForksTest.soIsAPartOfAFolder`, whose new case fails without the fix. So do `MixedForksTest.aBuffersFileOfAnotherForkIsInNoAnswer` and `aNodeOfThreeSetsItAsideAndServes`.

@@ -42,12 +42,13 @@ final class Controller {
       Consensus consensus,
       DownVoters down,
       Supplier<List<NodeId>> voters,
-      Absences absences) {
+      Absences absences,
+      Unheard unheard) {
     this.context = context;
     heartbeats = new LastHeartbeats(context);
     reach = new Reach(context, heartbeats);
     traffic = new Traffic(context);
-    membership = new Membership(context, heartbeats, reach, consensus, voters);
+    membership = new Membership(context, heartbeats, reach, consensus, voters, unheard);
     commands = new CommandRunner(context, heartbeats);
     firstLayers = new FirstLayers(context, heartbeats);
     prefixes = new Prefixes(context, heartbeats, traffic);

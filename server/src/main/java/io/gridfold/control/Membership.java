@@ -32,6 +32,7 @@ final class Membership implements Policy {
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final Reach reach;
+  private final Unheard unheard;
   private final Consensus consensus;
   private final Supplier<List<NodeId>> raftVoters;
   private final Map<NodeId, Join> joins = new LinkedHashMap<>();
@@ -46,7 +47,9 @@ final class Membership implements Policy {
       LastHeartbeats heartbeats,
       Reach reach,
       Consensus consensus,
-      Supplier<List<NodeId>> raftVoters) {
+      Supplier<List<NodeId>> raftVoters,
+      Unheard unheard) {
+    this.unheard = unheard;
     this.context = context;
     this.heartbeats = heartbeats;
     this.reach = reach;
@@ -78,6 +81,11 @@ final class Membership implements Policy {
 
   @Override
   public void plan(Draft draft) {
+    planNodes(draft);
+    unheard.addTo(draft);
+  }
+
+  private void planNodes(Draft draft) {
     // In the same entry as any registration, so that a start learns of every change before it.
     draft.voters = draft.voters.withRaft(consensus.known());
     if (draft.clusterId == 0) {

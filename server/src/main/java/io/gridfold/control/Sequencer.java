@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class Sequencer {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
 
+  public final Unheard unheard = new Unheard();
+
   private final Context context;
   private final Consensus consensus;
   private final DownVoters downVoters;
@@ -58,9 +60,10 @@ public final class Sequencer {
     if (!context.self().equals(leader)) {
       controller = null;
       reports.clear();
+      unheard.clear();
     } else if (controller == null) {
       LOG.info("{} now leads its ledger", context.self());
-      controller = new Controller(context, consensus, downVoters, () -> voters, absences);
+      controller = new Controller(context, consensus, downVoters, () -> voters, absences, unheard);
       ticker.later();
       wake();
     }

@@ -5,8 +5,10 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.intake.LogFile.Place;
+import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Feature;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -99,12 +101,15 @@ public final class IntakeLog {
             });
   }
 
-  /** Forgets all that {@link #load} found, whose files have been moved away since. */
-  public void forgetFound() {
+  /** Forgets some files that {@link #load} found, which have been moved away since. */
+  public void forgetFound(List<String> paths) {
+    for (String path : paths) {
+      files.remove(path);
+      unsynced.remove(path);
+      unread.remove(path);
+    }
     places.clear();
-    files.clear();
-    unsynced.clear();
-    unread.clear();
+    files.values().forEach(held -> held.forEach(place -> places.put(place.key(), place)));
   }
 
   private List<Place> scan(String path) {
@@ -356,12 +361,14 @@ public final class IntakeLog {
                 || LogFile.number(current.path()) == damagedFile);
     long number = nextFile++;
     String spare = current == null || spent ? spares.take() : null;
+    Chain.Link origin =
+        context.map().has(Feature.BUFFER_ORIGINS) ? context.view().chain().end() : null;
     long startedAtNanos = context.nowNanos();
     context
         .loop()
         .offload(
             context.env().io(),
-            () -> writeBatch(current, spent, number, spare, batch),
+            () -> writeBatch(current, spent, number, spare, origin, batch),
             written -> {
               syncTimer.accept(context.nowNanos() - startedAtNanos);
               writing = false;
@@ -392,6 +399,7 @@ public final class IntakeLog {
       boolean spent,
       long number,
       @Nullable String spare,
+      Chain.@Nullable Link origin,
       Map<ChunkKey, Chunk> batch) {
     LogFile target = current;
     if (target != null && spent) {
@@ -400,6 +408,9 @@ public final class IntakeLog {
     }
     try {
       target = target != null ? target : new LogFile(disk, number, spare);
+      if (origin != null) {
+        target.beginWith(origin);
+      }
       return new Written(target, target.append(batch));
     } catch (DiskFullException | DamagedFileException _) {
       if (target != null) {

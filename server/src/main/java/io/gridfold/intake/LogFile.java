@@ -7,6 +7,7 @@ import io.gridfold.env.Disk;
 import io.gridfold.env.FileRange;
 import io.gridfold.env.Stored;
 import io.gridfold.intake.LogFormat.Header;
+import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.ChunkKey;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** Writes and reads the buffer's files, in a {@link LogFormat}. Every method blocks on the disk. */
 public final class LogFile {
   static final String FOLDER = "intake";
+
+  /** The stream of the record that gives a file's {@link #origin}. Its index is the cut. */
+  static final int ORIGIN_STREAM = -1;
 
   /** Where a chunk's record is. */
   public record Place(ChunkKey key, String path, LogFormat format, long offset, int length) {
@@ -35,6 +39,7 @@ public final class LogFile {
   private final long usedBytes;
 
   private long size;
+  private Chain.@Nullable Link origin;
 
   /** Starts a file, over a spare of a lower number if given. Its name is durable on return. */
   LogFile(Disk disk, long number, @Nullable String spare) {
@@ -73,6 +78,36 @@ public final class LogFile {
     return path;
   }
 
+  /** Has the first write name an entry of the ledger. */
+  void beginWith(Chain.Link entry) {
+    origin = entry;
+  }
+
+  /**
+   * The newest entry that was known when a file was begun. Null if that record is damaged, or the
+   * file is from before the upgrade to 0.5.1.
+   */
+  public static Chain.@Nullable Link origin(Disk disk, String path) {
+    LogFormat format = LogFormat.REUSABLE;
+    try {
+      byte[] bytes = disk.read(path, LogFormat.START_BYTES, format.headerBytes);
+      return format.header(bytes, 0, number(path)) instanceof Header header
+              && header.key().stream() == ORIGIN_STREAM
+              && read(
+                      disk,
+                      new Place(header.key(), path, format, LogFormat.START_BYTES, header.length()))
+                  instanceof Chunk body
+          ? linkOf(header.key().index(), ByteBuffer.wrap(body.parts().getFirst().rows()))
+          : null;
+    } catch (DamagedFileException _) {
+      return null;
+    }
+  }
+
+  private static Chain.Link linkOf(long cut, ByteBuffer body) {
+    return new Chain.Link(cut, body.getLong(), body.getLong());
+  }
+
   /** Where the records end. */
   long size() {
     return size;
@@ -85,6 +120,13 @@ public final class LogFile {
     long end = Math.max(size, LogFormat.START_BYTES);
     if (size == 0) {
       pieces.add(ByteBuffer.allocate(Long.BYTES).putLong(LogFormat.REUSABLE.start).array());
+      if (origin instanceof Chain.Link(long cut, long hash, long writer)) {
+        var part =
+            new Chunk.Part(
+                0, ByteBuffer.allocate(2 * Long.BYTES).putLong(hash).putLong(writer).array());
+        end += LogFormat.REUSABLE.headerBytes;
+        end += addRecord(new ChunkKey(ORIGIN_STREAM, cut), new Chunk(List.of(part)), pieces);
+      }
     }
     for (var chunk : chunks.entrySet()) {
       int length = addRecord(chunk.getKey(), chunk.getValue(), pieces);

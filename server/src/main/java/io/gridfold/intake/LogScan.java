@@ -75,7 +75,9 @@ public record LogScan(List<Place> places, List<Gap> gaps) {
 
       var place = new Place(header.key(), path, format, offset, header.length());
       if (LogFile.isWhole(disk, place)) {
-        scan.places.add(place);
+        if (header.key().stream() != LogFile.ORIGIN_STREAM) {
+          scan.places.add(place);
+        }
         return place.end();
       }
       if (format == APPENDED) {

@@ -52,6 +52,11 @@ public final class StoredLedger {
     return committedChain;
   }
 
+  /** The process that wrote its last entry. */
+  public long lastWriter() {
+    return state.chain.end().writer();
+  }
+
   /** Whether it once went on past its cut. */
   public boolean isDamaged() {
     return damaged;

@@ -8,7 +8,6 @@ import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeLog;
-import io.gridfold.intake.LogFile;
 import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.ChainBase;
 import io.gridfold.ledger.Context;
@@ -19,6 +18,7 @@ import io.gridfold.store.Origin;
 import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileFolders;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -96,31 +96,43 @@ final class FolderCheck {
     List<TileFolders.Found> doubtfulTiles =
         found.tiles().stream().filter(tile -> !stays(tile, stamp)).toList();
     boolean doubtfulIntake = !fits(INTAKE, stamp) && !isIntakeProven();
+    List<String> doubtfulFiles =
+        found.bufferFiles().entrySet().stream()
+            .filter(file -> doubtfulIntake || isForeign(file.getValue().orElse(null)))
+            .map(Map.Entry::getKey)
+            .toList();
+    Optional<String> firstDoubt =
+        doubtfulTiles.stream()
+            .map(TileFolders.Found::folder)
+            .findFirst()
+            .or(() ->
+                doubtfulIntake ? Optional.of(INTAKE.folder) : doubtfulFiles.stream().findFirst());
     if (!alone && !fits(LEDGER, stamp) && isOfOtherFork(LEDGER)) {
       keeper.disown();
     } else if (unknown.isPresent()) {
       keeper.condemn("this folder has " + unknown.orElseThrow());
-    } else if (alone && (doubtfulIntake || !doubtfulTiles.isEmpty())) {
+    } else if (alone && firstDoubt.isPresent()) {
       keeper.stop(
           ("this folder is damaged, or has parts of two copies: '%s' lacks the stamp of the last start that the"
                   + " ledger knows, and no other node has its readings. Put back one whole folder")
-              .formatted(
-                  doubtfulTiles.isEmpty() ? INTAKE.folder : doubtfulTiles.getFirst().folder()));
+              .formatted(firstDoubt.orElseThrow()));
     } else {
       List<TileFolders.Found> kept =
           found.tiles().stream().filter(tile -> stays(tile, stamp)).toList();
       setAside(
-          doubtfulTiles, doubtfulIntake, () -> stampKeeper.start(stamp, () -> then.accept(kept)));
+          doubtfulTiles, doubtfulFiles, () -> stampKeeper.start(stamp, () -> then.accept(kept)));
     }
   }
 
   /** A tile of another fork may have been copied into a part that has the stamp. */
   private boolean stays(TileFolders.Found tile, long stamp) {
     boolean foreign =
-        found.ages().get(tile) instanceof StoredTile.Age age
-            && age.origin() instanceof Origin(long cut, long writer)
-            && context.view().chain().lacksEntry(cut, writer);
+        found.ages().get(tile) instanceof StoredTile.Age age && isForeign(age.origin());
     return !foreign && (fits(TILES, stamp) || isProven(tile));
+  }
+
+  private boolean isForeign(@Nullable Origin origin) {
+    return origin != null && context.view().chain().lacksEntry(origin.cut(), origin.writer());
   }
 
   private boolean fits(FolderPart part, long stamp) {
@@ -181,7 +193,7 @@ final class FolderCheck {
             && found.stream() < note.nextStream());
   }
 
-  private void setAside(List<TileFolders.Found> tiles, boolean intake, Runnable then) {
+  private void setAside(List<TileFolders.Found> tiles, List<String> intake, Runnable then) {
     context
         .loop()
         .offload(
@@ -193,26 +205,24 @@ final class FolderCheck {
                 context.loop().schedule(Tuning.SECONDS, () -> setAside(tiles, intake, then));
                 return;
               }
-              if (intake || !tiles.isEmpty()) {
+              if (!intake.isEmpty() || !tiles.isEmpty()) {
                 LOG.warn(
                     "{} has set aside {} tiles{}. {}",
                     context.self(),
                     tiles.size(),
-                    intake ? " and its intake buffer" : "",
+                    intake.isEmpty() ? "" : " and " + intake.size() + " files of its intake buffer",
                     WHY);
               }
-              if (intake) {
-                log.forgetFound();
-              }
+              log.forgetFound(intake);
               then.run();
             });
   }
 
-  private boolean move(List<TileFolders.Found> tiles, boolean intake) {
+  private boolean move(List<TileFolders.Found> tiles, List<String> intake) {
     Disk disk = context.env().disk();
     try {
       SetAside.move(disk, TILES, tiles.stream().map(TileFolders.Found::folder).toList(), WHY);
-      SetAside.move(disk, INTAKE, intake ? LogFile.list(disk) : List.of(), WHY);
+      SetAside.move(disk, INTAKE, intake, WHY);
       return true;
     } catch (DiskFullException _) {
       return false;

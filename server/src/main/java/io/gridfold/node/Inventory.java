@@ -9,8 +9,11 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
+import io.gridfold.intake.LogFile;
+import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.LedgerView;
+import io.gridfold.store.Origin;
 import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileFolders;
 import java.util.LinkedHashMap;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stamped whether this start has since put its own stamp in every part
  * @param ages of each tile's checkpoint
+ * @param bufferFiles with the origin of each, if it has one
  * @param stream the highest stream that has a chunk in the buffer
  */
 record Inventory(
@@ -32,6 +36,7 @@ record Inventory(
     Stamps stamps,
     boolean stamped,
     Map<TileFolders.Found, StoredTile.Age> ages,
+    Map<String, Optional<Origin>> bufferFiles,
     int stream) {
   /**
    * Every start adds cuts to a short ledger, so after enough of them it would seem long enough.
@@ -57,8 +62,19 @@ record Inventory(
     var ages = new LinkedHashMap<TileFolders.Found, StoredTile.Age>();
     TileFolders.list(disk)
         .forEach(tile -> ages.put(tile, new StoredTile(disk, tile.folder()).age()));
+    var bufferFiles = new LinkedHashMap<String, Optional<Origin>>();
+    LogFile.list(disk)
+        .forEach(path -> bufferFiles.put(path, Optional.ofNullable(originOf(disk, path))));
     boolean empty = identity == null && ages.isEmpty() && stream == 0;
-    return new Inventory(identity, stamps, !empty && stamps.addToAll(disk, ownStamp), ages, stream);
+    return new Inventory(
+        identity, stamps, !empty && stamps.addToAll(disk, ownStamp), ages, bufferFiles, stream);
+  }
+
+  /** See {@link LogFile#origin}. Blocks on the disk. */
+  static @Nullable Origin originOf(Disk disk, String bufferFile) {
+    return LogFile.origin(disk, bufferFile) instanceof Chain.Link link
+        ? new Origin(link.cut(), link.writer())
+        : null;
   }
 
   List<TileFolders.Found> tiles() {

@@ -34,6 +34,7 @@ record MessageRouter(
   public void receive(NodeId from, long process, Message message) {
     boolean registered =
         context.map().node(from) instanceof NodeInfo node && node.bootNonce() == process;
+    boolean unheard = registered && context.map().header().voters().unheard().contains(from);
     boolean amongMembers = registered && context.view().isRegistered();
     switch (message) {
       case LedgerMessage.AskCut ask -> {
@@ -66,13 +67,16 @@ record MessageRouter(
       case LedgerMessage.AskClock ask -> roles.clock.onAsk(from, ask);
       case LedgerMessage.TellClock tell -> roles.clock.onTell(from, tell);
       case PeerMessage peer -> context.peers().receive(from, peer);
+      case Reply _ when unheard -> {
+        // It may be of another fork.
+      }
       case Reply reply -> context.peers().receive(reply);
       case LeaderMessage.Join join when !context.view().chain().holds(join.seen()) -> {
         // Its stamp was chosen by another fork's map, or by cuts that this node has yet to learn.
       }
       case LeaderMessage.Join join when isToPassOn(from, join) -> context.sendToLeader(join);
       case LeaderMessage forLeader -> {
-        if (forLeader instanceof LeaderMessage.Join || registered) {
+        if (forLeader instanceof LeaderMessage.Join || (registered && !unheard)) {
           sequencer.receive(forLeader);
         }
       }
@@ -86,12 +90,12 @@ record MessageRouter(
 
       case ControlMessage.AskStatus ask -> statusDesk.onAsk(from, ask);
       case ControlMessage.Heartbeats beats when !beats.passOn() -> {
-        if (registered) {
+        if (registered && !unheard) {
           sequencer.onHeartbeats(beats.beats());
         }
       }
       default -> {
-        if (amongMembers) {
+        if (amongMembers && !unheard) {
           toRole(from, message);
         }
       }

@@ -3,6 +3,7 @@ package io.gridfold.node;
 import io.gridfold.consensus.Consensus;
 import io.gridfold.control.ControlMessage.AskSeen;
 import io.gridfold.control.ControlMessage.TellSeen;
+import io.gridfold.control.Sequencer;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -15,7 +16,7 @@ import io.gridfold.ledger.Voters;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +50,7 @@ final class Revival {
   private final Admission admission;
   private final FolderKeeper keeper;
 
-  private final LedgerMachine.GroupListener sequencer;
+  private final Sequencer sequencer;
   private final List<NodeId> absent;
   private final Pacer asker;
   private List<NodeId> voters = List.of();
@@ -63,7 +64,7 @@ final class Revival {
     final Set<NodeId> answered = new HashSet<>();
     final Set<NodeId> reading = new HashSet<>();
     final Set<NodeId> vouched = new HashSet<>();
-    final TreeSet<NodeId> knowMore = new TreeSet<>();
+    final TreeMap<NodeId, TellSeen> knowMore = new TreeMap<>();
     boolean anyInTouch;
     int asks;
     int patientAsks;
@@ -76,7 +77,7 @@ final class Revival {
       LedgerMachine machine,
       Admission admission,
       FolderKeeper keeper,
-      LedgerMachine.GroupListener sequencer,
+      Sequencer sequencer,
       List<NodeId> absent) {
     this.context = context;
     this.machine = machine;
@@ -91,6 +92,17 @@ final class Revival {
 
   void start() {
     context.loop().every(CALL_NANOS, this::callFounder);
+    context
+        .view()
+        .onAdvance(() -> {
+          if (leads && !unheard().isEmpty()) {
+            asker.later();
+          }
+        });
+  }
+
+  private List<NodeId> unheard() {
+    return context.map().header().voters().unheard();
   }
 
   private void callFounder() {
@@ -126,7 +138,7 @@ final class Revival {
       inquiry = null;
     } else if (!led
         && !context.freshness().isInTouch()
-        && (mayHaveGrown() || !(outsiders().isEmpty() && seeds().isEmpty()))) {
+        && (mayHaveGrown() || voters.size() > 3 || !(outsiders().isEmpty() && seeds().isEmpty()))) {
       inquiry = new Inquiry();
       inquiry.listeningAsks = mayHaveGrown() ? LISTENING_ASKS : 0;
       asker.soon();
@@ -174,17 +186,18 @@ final class Revival {
       return;
     }
 
-    boolean ahead =
-        ours
-            && (seen.cut() > machine.appliedCut() || seen.groupIndex() > consensus.known().index());
+    boolean ahead = ours && isAhead(seen);
     if ((ahead || forked) && isSole()) {
       // Any other leader may just have been deposed, which it will soon find.
       keeper.condemn("node " + from + " has cut " + seen.cut());
     }
+    if (ours && seen.inTouch() && unheard().contains(from)) {
+      sequencer.unheard.remove(from);
+    }
     if (inquiry instanceof Inquiry open) {
       (seen.complete() ? open.answered : open.reading).add(from);
       if (ahead) {
-        open.knowMore.add(from);
+        open.knowMore.put(from, seen);
       }
       open.anyInTouch |= ours && seen.inTouch() && !isSole();
       if (ours && seen.vouched()) {
@@ -192,6 +205,10 @@ final class Revival {
       }
       review(open);
     }
+  }
+
+  private boolean isAhead(TellSeen seen) {
+    return seen.cut() > machine.appliedCut() || seen.groupIndex() > consensus.known().index();
   }
 
   /** Why this node, which leads, writes no entry, or null if it does. */
@@ -205,7 +222,7 @@ final class Revival {
     return !open.knowMore.isEmpty()
         ? ("node %s has seen more of the ledger than its members %s hold, so their folders are out"
                 + " of date. Put the newer ones back, or empty those of former members")
-            .formatted(open.knowMore.first(), voters)
+            .formatted(open.knowMore.firstKey(), voters)
         : ("the ledger's members cannot tell whether their folders are out of date, and wait to"
                 + " hear from one of %s. Start one; if all are lost for good, restart the members"
                 + " with them declared absent")
@@ -237,6 +254,10 @@ final class Revival {
 
   private void ask() {
     if (!(inquiry instanceof Inquiry open)) {
+      if (leads && !unheard().isEmpty()) {
+        unheard().forEach(node -> context.send(node, new AskSeen()));
+        asker.later();
+      }
       return;
     }
     for (NodeInfo node : context.map().nodes()) {
@@ -282,19 +303,38 @@ final class Revival {
     return !isSole() && others + (isVouched() ? 1 : 0) >= Voters.majority(voters.size());
   }
 
+  private boolean haveMostVotersSpoken(Inquiry open) {
+    long others =
+        voters.stream()
+            .filter(voter -> open.answered.contains(voter) || open.reading.contains(voter))
+            .count();
+    return others + 1 >= Voters.majority(voters.size());
+  }
+
   private void review(Inquiry open) {
+    boolean current =
+        open.anyInTouch || haveMostOnlyPaused(open) || context.freshness().isInTouch();
     boolean enough =
-        open.anyInTouch
-            || haveMostOnlyPaused(open)
-            || context.freshness().isInTouch()
+        current
             || open.patientAsks > PATIENT_ASKS
-            || outsiders().stream().allMatch(node -> open.answered.contains(node.id()));
-    open.knowMore.removeIf(admission::isOfATrial);
+            || (haveMostVotersSpoken(open)
+                && outsiders().stream().allMatch(node -> open.answered.contains(node.id())));
+    // A step of the voters goes on meanwhile, and a follower may have stored it first.
+    open.knowMore
+        .entrySet()
+        .removeIf(one -> admission.isOfATrial(one.getKey()) || !isAhead(one.getValue()));
     boolean outdated = !open.knowMore.isEmpty() || context.view().cut() > machine.appliedCut();
     if (enough && !outdated && open.listeningAsks == 0 && open.answered.containsAll(seeds())) {
       inquiry = null;
       allAsks = 0;
       sequencer.onGroup(context.self(), voters);
+      if (!current) {
+        sequencer.unheard.add(
+            context.map().nodes().stream()
+                .map(NodeInfo::id)
+                .filter(node -> !node.equals(context.self()) && !open.answered.contains(node))
+                .toList());
+      }
     }
   }
 }

@@ -115,7 +115,7 @@ final class RunningNode {
             consensus::isBusy,
             stampKeeper::isStamped);
     sequencer = new Sequencer(context, consensus);
-    revival = new Revival(context, machine, admission, keeper, sequencer::onGroup, config.absent());
+    revival = new Revival(context, machine, admission, keeper, sequencer, config.absent());
 
     statusDesk = new StatusDesk(context, sequencer);
     cutGauge = context.gauge("gridfold_cut", "The newest cut that this node knows.");

@@ -40,9 +40,10 @@ public final class Salvage {
    */
   public Salvage(Map<String, Disk> folders, Map<String, NodeId> owners) {
     List<SalvagedFolder> found =
-        folders.entrySet().stream()
-            .flatMap(each -> SalvagedFolder.read(each.getKey(), each.getValue()).stream())
-            .toList();
+        SalvagedFolder.withForeignFilesApart(
+            folders.entrySet().stream()
+                .flatMap(each -> SalvagedFolder.read(each.getKey(), each.getValue()).stream())
+                .toList());
     List<Identity> identities = found.stream().flatMap(each -> each.identities().stream()).toList();
     if (identities.stream().map(Identity::clusterId).distinct().count() > 1) {
       throw new IllegalArgumentException("these folders belong to different clusters");

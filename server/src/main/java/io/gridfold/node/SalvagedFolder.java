@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * The parts of a stopped node's folder that are of one fork, which are usually all. Every method
  * blocks on the disk.
  *
- * @param parts none, for a single tile that is of another fork than the part around it
+ * @param parts none, for a single tile or file that is of another fork than the part around it
  * @param chains how far their notes, and their ledger's committed entries, had come
+ * @param lastWriter of the last entry in their ledger, if that is a voter's and as far as their
+ *     notes. Else 0
  * @param logged what their ledger says
  * @param filed what the identity file says, if it belongs to them
  */
@@ -30,7 +32,9 @@ record SalvagedFolder(
     Disk disk,
     List<FolderPart> parts,
     List<TileFolders.Found> tiles,
+    List<String> bufferFiles,
     List<Chain> chains,
+    long lastWriter,
     @Nullable Identity logged,
     @Nullable Identity filed) {
 
@@ -54,6 +58,11 @@ record SalvagedFolder(
             : FolderPart.LEDGER;
     // The start that condemned a ledger had first added other entries in place of the lost ones.
     Chain logs = Inventory.isCondemned(disk) ? Chain.NONE : ledger.committedChain();
+    boolean current =
+        !ledger.isDamaged()
+            && logs.cut() > 0
+            && ledger.cut() >= stamps.longestChain().cut()
+            && isVoters(ledger, stamps);
     var byStart = new ArrayList<SalvagedFolder>();
     Stream.of(FolderPart.values())
         .collect(Collectors.groupingBy(stamps::chainOf, LinkedHashMap::new, Collectors.toList()))
@@ -65,14 +74,22 @@ record SalvagedFolder(
                   disk,
                   parts,
                   parts.contains(FolderPart.TILES) ? TileFolders.list(disk) : List.of(),
+                  parts.contains(FolderPart.INTAKE) ? LogFile.list(disk) : List.of(),
                   hasLedger ? List.of(noted, logs) : List.of(noted),
+                  hasLedger && current ? ledger.lastWriter() : 0,
                   hasLedger ? logged : null,
                   parts.contains(filedWith) ? filed : null));
         });
     return byFork(byStart).stream()
         .map(fork -> fork.stream().reduce(SalvagedFolder::with).orElseThrow())
-        .flatMap(SalvagedFolder::withForeignTilesApart)
         .toList();
+  }
+
+  private static boolean isVoters(StoredLedger ledger, Stamps stamps) {
+    return ledger.map().nodes().stream()
+        .filter(node -> ledger.group().voters().contains(node.id()))
+        .anyMatch(node ->
+            Stream.of(FolderPart.values()).allMatch(part -> stamps.has(part, node.stamp())));
   }
 
   /** The tiles, unless their note ties them to the ledger and the buffer's does not. */
@@ -84,24 +101,63 @@ record SalvagedFolder(
         : FolderPart.TILES;
   }
 
-  /** Of a tile whose manifest names another fork's entry, only that entry is known. */
-  private Stream<SalvagedFolder> withForeignTilesApart() {
-    var own = new ArrayList<TileFolders.Found>();
-    var forks = new ArrayList<SalvagedFolder>();
+  /**
+   * Takes out each tile and file of the buffer that names an entry which its folder's fork lacks.
+   */
+  static List<SalvagedFolder> withForeignFilesApart(List<SalvagedFolder> folders) {
+    List<List<SalvagedFolder>> forks = byFork(folders);
+    return folders.stream()
+        .flatMap(
+            folder -> forks.stream().filter(fork -> fork.contains(folder)).flatMap(folder::splitBy))
+        .toList();
+  }
+
+  private Stream<SalvagedFolder> splitBy(List<SalvagedFolder> fork) {
+    var ownTiles = new ArrayList<TileFolders.Found>();
+    var ownFiles = new ArrayList<String>();
+    var split = new ArrayList<SalvagedFolder>();
     for (TileFolders.Found tile : tiles) {
-      if (new StoredTile(disk, tile.folder()).age().origin()
-              instanceof Origin(long cut, long writer)
-          && chains.stream()
-              .anyMatch(chain -> cut <= chain.cut() && chain.lacksEntry(cut, writer))) {
-        var entry = new Chain(cut, 0, List.of(new Chain.Reign(cut, writer)));
-        forks.add(
-            new SalvagedFolder(name, disk, List.of(), List.of(tile), List.of(entry), null, null));
+      if (new StoredTile(disk, tile.folder()).age().origin() instanceof Origin origin
+          && lacks(fork, origin)) {
+        split.add(foreign(List.of(tile), List.of(), origin));
       } else {
-        own.add(tile);
+        ownTiles.add(tile);
       }
     }
-    forks.addFirst(new SalvagedFolder(name, disk, parts, own, chains, logged, filed));
-    return forks.stream();
+    for (String file : bufferFiles) {
+      if (Inventory.originOf(disk, file) instanceof Origin origin && lacks(fork, origin)) {
+        split.add(foreign(List.of(), List.of(file), origin));
+      } else {
+        ownFiles.add(file);
+      }
+    }
+    split.addFirst(
+        new SalvagedFolder(
+            name, disk, parts, ownTiles, ownFiles, chains, lastWriter, logged, filed));
+    return split.stream();
+  }
+
+  /** Only that entry is known of its fork. */
+  private SalvagedFolder foreign(List<TileFolders.Found> tile, List<String> file, Origin origin) {
+    var entry = new Chain(origin.cut(), 0, List.of(new Chain.Reign(origin.cut(), origin.writer())));
+    return new SalvagedFolder(name, disk, List.of(), tile, file, List.of(entry), 0, null, null);
+  }
+
+  /**
+   * A sound file may be ahead of every note and log, but hardly by a whole change of leader ahead
+   * of the log that its own start wrote as a voter.
+   */
+  private boolean lacks(List<SalvagedFolder> fork, Origin origin) {
+    List<Chain> reaching =
+        fork.stream()
+            .flatMap(folder -> folder.chains.stream())
+            .filter(chain -> origin.cut() <= chain.cut())
+            .toList();
+    if (!reaching.isEmpty()) {
+      return reaching.stream().anyMatch(chain -> chain.lacksEntry(origin.cut(), origin.writer()));
+    }
+    return lastWriter != 0
+        && fork.stream().noneMatch(folder -> folder.lastWriter == origin.writer());
   }
 
   /** The newest come first, so that a folder from before a parting joins a longer fork. */
@@ -127,10 +183,6 @@ record SalvagedFolder(
     return Stream.of(logged, filed).filter(Objects::nonNull).toList();
   }
 
-  List<String> bufferFiles() {
-    return parts.contains(FolderPart.INTAKE) ? LogFile.list(disk) : List.of();
-  }
-
   /** The folder's name, or those of its parts if they are not all. */
   Stream<String> paths() {
     if (parts.isEmpty()) {
@@ -153,7 +205,9 @@ record SalvagedFolder(
         disk,
         Stream.concat(parts.stream(), other.parts.stream()).toList(),
         Stream.concat(tiles.stream(), other.tiles.stream()).toList(),
+        Stream.concat(bufferFiles.stream(), other.bufferFiles.stream()).toList(),
         Stream.concat(chains.stream(), other.chains.stream()).toList(),
+        lastWriter != 0 ? lastWriter : other.lastWriter,
         logged != null ? logged : other.logged,
         filed != null ? filed : other.filed);
   }

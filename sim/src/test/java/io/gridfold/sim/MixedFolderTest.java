@@ -43,14 +43,22 @@ class MixedFolderTest {
   }
 
   @Test
-  @ExpectedToFail("it has the trial's readings")
   void aTileOfALongerTrialIsReadApart(@TempDir Path dir) throws IOException {
+    assertALongerTrialsAreReadApart("tiles/\\d.*", dir);
+  }
+
+  @Test
+  void soIsAFileOfItsBuffer(@TempDir Path dir) throws IOException {
+    assertALongerTrialsAreReadApart("intake/.*log", dir);
+  }
+
+  private static void assertALongerTrialsAreReadApart(String paths, Path dir) throws IOException {
     var scene = new ForkScene(1, 1);
     Member founder = scene.voters.getFirst();
     SimDisk.Image trial = scene.runTrial(200).getFirst();
     scene.write(founder, LIVE);
     scene.stop(founder);
-    ForkScene.putBack(founder, "tiles/\\d.*", trial, false);
+    ForkScene.putBack(founder, paths, trial, false);
 
     var sums = ForkScene.salvage(List.of(ForkScene.save(founder, dir)), new ArrayList<>());
     assertTrue(sums.getOrDefault("d", 0L) < OTHER, "it has the trial's readings");

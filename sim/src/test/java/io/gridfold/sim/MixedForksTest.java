@@ -5,15 +5,19 @@ import static io.gridfold.sim.ForkScene.LIVE;
 import static io.gridfold.sim.ForkScene.OTHER;
 import static io.gridfold.sim.ForkScene.putBack;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.tile.TileMessage.Read;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readings of two forks meet by ways that carry no chain. */
 final class MixedForksTest {
   /** Both forks have given the same ids to their first chunk, which is still in the buffer. */
   @Test
-  @ExpectedToFail("it mixes the forks")
   void aBuffersFileOfAnotherForkIsInNoAnswer() {
     var scene = new ForkScene(1, 1);
     Member node = scene.nodes.getFirst();
@@ -27,5 +31,82 @@ final class MixedForksTest {
     putBack(node, "intake/.*log", other, false);
     scene.world.runFor(10 * SECONDS);
     assertEquals(scene.due, scene.sum(node).orElse(scene.due), "it mixes the forks");
+    assertTrue(scene.stops.toString().contains(".log' lacks the stamp"), scene.stops::toString);
+  }
+
+  /** The replica follows the fork that is lost, and reaches only a gateway that never saw that. */
+  @Test
+  void aGatewayReadsNoReplicaThatOutlivedAnotherFork() {
+    var scene = new ForkScene(1, 4);
+    var network = scene.world.network();
+    Member replica = scene.nodes.getLast();
+    Member gateway = voterWithoutTheTile(scene);
+    List<Member> stricken = scene.voters.stream().filter(voter -> !voter.equals(gateway)).toList();
+    network.isolate(List.of(gateway.host()));
+    scene.world.runFor(SECONDS);
+    var older = scene.copy(stricken);
+    scene.write(replica, OTHER);
+    scene.passCuts(replica, 200);
+    stricken.forEach(node -> putBack(node, ".*", older.get(stricken.indexOf(node)), true));
+    network.heal();
+    network.isolate(List.of(replica.host()));
+    scene.assertServe(scene.voters);
+    network.heal();
+    network.setFilter((from, to, message) -> {
+      var ends = List.of(from, to);
+      if (!ends.contains(gateway.host())) {
+        return !ends.contains(replica.host());
+      }
+      return !(message instanceof Read) || to.equals(replica.host());
+    });
+    for (int i = 0; i < 3; i++) {
+      assertEquals(scene.due, scene.sum(gateway).orElse(scene.due), "it mixes the forks");
+    }
+  }
+
+  /** Of four nodes, the last holds the dataset's one tile, and no other. */
+  private static Member voterWithoutTheTile(ForkScene scene) {
+    String manifest = ForkScene.paths(scene.nodes.getLast(), ".*manifest").getFirst();
+    String tile = manifest.replaceFirst("(tiles/\\d+).*", "$1") + "\\D.*";
+    return scene.voters.stream()
+        .filter(voter -> ForkScene.paths(voter, tile).isEmpty())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void butOneThatWasOnlyAwayServesAgain(int nodes) {
+    var scene = new ForkScene(1, nodes);
+    Member away = scene.nodes.getLast();
+    away.host().pause();
+    List<Member> others = scene.nodes.subList(0, nodes - 1);
+    others.forEach(node -> node.host().reboot());
+    scene.write(others.getFirst(), LIVE);
+    away.host().resume();
+    scene.health.await();
+    scene.write(away, LIVE);
+    scene.assertServe(scene.nodes);
+    assertEquals(List.of(), scene.stops);
+  }
+
+  @Test
+  void aNodeOfThreeSetsItAsideAndServes() {
+    var scene = new ForkScene(1, 3);
+    Member node = scene.nodes.getFirst();
+    var older = scene.copy(scene.nodes);
+    scene.restartVotersOn(older);
+    scene.awaitReady(scene.nodes);
+    scene.write(node, OTHER);
+    scene.world.runFor(SECONDS / 50);
+    var other = scene.copy(scene.nodes).getFirst();
+    scene.restartVotersOn(older);
+    scene.awaitReady(scene.nodes);
+    node.host().crash();
+    scene.awaitReady(scene.nodes);
+    scene.write(node, LIVE);
+    putBack(node, "intake/.*log", other, false);
+    scene.assertServe(scene.nodes);
+    assertEquals(1, ForkScene.paths(node, "intake/set-aside/.*log").size());
   }
 }
