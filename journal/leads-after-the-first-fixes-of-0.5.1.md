@@ -7,11 +7,7 @@ These leads come from reading, unless they say otherwise. None has a test.
 
 ## The ledger and upgrades
 
-- A record of three nodes failed its check. Each printed example followed two clocks going two days back alike, which the guarantees except, but not every flag was examined.
-- Seen once: a lone node in a new container serves an old volume that was copied under 0.5.0, which has no `voucher-place`.
-- Seen once: founding with two nodes of 0.5.1 and one of 0.5.0 did not get all ready. A founding sets the newest feature level.
-- `ClusterClock.toldOffset` never expires on a node that gets no more timed rounds.
-- `TrialWatch.keepsOut` may wait for a member that is down, beside one old disk. It has run only with three members.
+- The others have been [looked at](bugs/leads-of-the-ledger.md).
 - After over 500 changes of leader, `Moment.leadsTo` takes the cluster for another.
 
 ## Copies and losses

@@ -28,3 +28,6 @@ A call that only reports the newest cut, and claims no name, would end the wait.
 **Cost.** On such nodes, one small write whenever the members change. 0.4.0 ignores the file.
 
 **Tests.** `MovedOutsidersTest`.
+
+**An attempt for 0.5.1.** The members gave up waiting after about 6 s. They then served in this case, but `RevivalTest.twoOldDisksReviveNoFormerLedgerWhoseSuccessorsAreOutOfReach` and `aDrainedNodesDeletedFolderIsNoSecondFault` each got an export at cut 19 after a reply with cut 50.
+A longer wait only needs a longer partition, so it was taken out. `MovedOutsidersTest.rebootedMembersServeThoughAllOthersHaveMoved` is expected to fail.

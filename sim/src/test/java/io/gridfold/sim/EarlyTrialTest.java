@@ -72,6 +72,43 @@ final class EarlyTrialTest {
     pair.assertServe(pair.nodes);
   }
 
+  /** The others need not hear from the fifth that only one folder has missed a start. */
+  @ParameterizedTest
+  @CsvSource({"5, false", "5, true", "3, false", "3, true"})
+  void oneOldDiskHealsBesideAMemberThatIsGone(int nodes, boolean reboot) {
+    var some = new Scene(1, Scene.oneTile(), nodes);
+    List<Member> left = List.copyOf(some.nodes().subList(1, nodes));
+    some.write(left.getFirst(), some.newReadings(5));
+    var old = left.getFirst().host().disk().snapshot();
+    left.getFirst().host().crash();
+    some.rig.health().await();
+    some.rig.cluster().remove(some.nodes().getFirst());
+    if (nodes == 3) {
+      some.rig.health().awaitPair(some.world.nowNanos());
+    }
+    left.forEach(node -> node.host().stop(reboot));
+    left.getFirst().host().disk().rollBack(old);
+    assertTrue(some.world.runUntil(() -> left.stream().allMatch(Member::isReady), 30 * SECONDS));
+    left.forEach(some::ask);
+  }
+
+  /** These are the folders of a pair that ran on, and then had one disk put back. */
+  @Test
+  @ExpectedToFail("answers from the trial's history")
+  void norIfTheTrialRanAtThePairsOwnAddresses() {
+    var pair = new ForkScene(1, 2);
+    var live = pair.copy(pair.nodes);
+    pair.restartVotersOn(live);
+    pair.awaitReady(pair.nodes);
+    pair.write(pair.nodes.getFirst(), ForkScene.OTHER);
+    pair.restartVotersOn(List.of(live.getFirst(), pair.copy(pair.nodes).getLast()));
+    pair.world.runFor(20 * SECONDS);
+    assertEquals(
+        pair.due,
+        pair.sum(pair.nodes.getFirst()).orElse(pair.due),
+        "it answers from the trial's history");
+  }
+
   private static Member startWithATrialsFolder(
       ForkScene scene, int stricken, int cuts, boolean reboot) {
     scene.nodes.forEach(scene::stop);

@@ -95,6 +95,26 @@ final class KnownOutagesTest {
   }
 
   @Test
+  @ExpectedToFail(UNSERVED)
+  void aMemberMayRebootWhileAnotherIsAway() {
+    scene.write(leader, scene.newReadings(20));
+    stop(third);
+    other.host().reboot();
+    assertServes(leader);
+  }
+
+  @Test
+  @ExpectedToFail(UNSERVED)
+  void twoOfThreeServeThoughOneOfThemWasDropped() {
+    scene.write(leader, scene.newReadings(20));
+    stop(third);
+    health.awaitPair(scene.world.nowNanos());
+    stop(other);
+    scene.rig.cluster().release(third);
+    assertServes(leader);
+  }
+
+  @Test
   void aPairBearsAnEmptyDiskThoughTheDroppedMemberTookAWrite() {
     scene.write(leader, scene.newReadings(20));
     scene.world.network().isolate(List.of(third.host()));
