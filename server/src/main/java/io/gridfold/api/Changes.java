@@ -46,6 +46,12 @@ public interface Changes {
   /** The same, with a retention from its first cut. One that exists keeps its own. */
   CompletableFuture<Long> create(String dataset, long retentionMillis);
 
+  /**
+   * Records a restore's step, and gives a cut that shows it. The retention is for a dataset that it
+   * creates. Until every node is upgraded it does nothing.
+   */
+  CompletableFuture<Long> restore(String dataset, RestoreStep step, long retentionMillis);
+
   /** Sets how long a dataset keeps readings, 0 for ever, and gives the cut that did it. */
   CompletableFuture<Long> setRetention(String dataset, long retentionMillis);
 

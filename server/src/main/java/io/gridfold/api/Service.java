@@ -2,6 +2,7 @@ package io.gridfold.api;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Scan;
 import io.gridfold.reading.Selection;
@@ -51,13 +52,26 @@ public interface Service extends Changes {
    * @param retentionMillis 0 keeps everything
    * @param horizonMillis readings before this time have been dropped
    * @param fallenHorizons the higher ones that it has had, by numbers that rise with each fall
+   * @param unrestored the times that its restore has yet to load
+   * @param lostAt the last cut that accepted a loss of its readings, or 0
    */
   record DatasetInfo(
       String name,
       long retentionMillis,
       long horizonMillis,
       Tags tags,
-      Map<Integer, Long> fallenHorizons) {
+      Map<Integer, Long> fallenHorizons,
+      Periods unrestored,
+      long lostAt) {
+    public DatasetInfo(
+        String name,
+        long retentionMillis,
+        long horizonMillis,
+        Tags tags,
+        Map<Integer, Long> fallenHorizons) {
+      this(name, retentionMillis, horizonMillis, tags, fallenHorizons, Periods.NONE, 0);
+    }
+
     public DatasetInfo(String name, long retentionMillis, long horizonMillis, Tags tags) {
       this(name, retentionMillis, horizonMillis, tags, Map.of());
     }
@@ -72,9 +86,19 @@ public interface Service extends Changes {
    *
    * @param ids by name, what tells each from earlier and later ones of that name. A file has none
    * @param writers the processes that wrote the ledger's entries, by the first cut of each
+   * @param origins the notes that restores have left with {@link RestoreStep#noting}
    */
   record Catalog(
-      long cut, List<DatasetInfo> datasets, Map<String, Integer> ids, Map<Long, Long> writers) {
+      long cut,
+      List<DatasetInfo> datasets,
+      Map<String, Integer> ids,
+      Map<Long, Long> writers,
+      List<String> origins) {
+    public Catalog(
+        long cut, List<DatasetInfo> datasets, Map<String, Integer> ids, Map<Long, Long> writers) {
+      this(cut, datasets, ids, writers, List.of());
+    }
+
     public Catalog(long cut, List<DatasetInfo> datasets, Map<String, Integer> ids) {
       this(cut, datasets, ids, Map.of());
     }

@@ -1,5 +1,6 @@
 package io.gridfold.control;
 
+import io.gridfold.api.RestoreStep;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.ClusterMap;
@@ -12,7 +13,9 @@ import io.gridfold.ledger.Losses;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.NodeInfo.Drain;
 import io.gridfold.ledger.Quantities;
+import io.gridfold.ledger.RestoreNote;
 import io.gridfold.ledger.Tile;
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -86,7 +89,7 @@ final class CommandRunner implements Policy {
     for (AdminCommand command : commands.values()) {
       Dataset dataset = draft.map.dataset(command.name());
       switch (command.kind()) {
-        case CREATE -> {
+        case CREATE, BEGIN_RESTORE -> {
           if (dataset != null) {
             // Unchanged, but a deletion that is still being sent sees that it has been overtaken.
             draft.datasets.add(dataset);
@@ -102,6 +105,8 @@ final class CommandRunner implements Policy {
                     Objects.requireNonNull(clocks));
         case DECLARE -> declare(draft, command, clocks, placer);
         case CLAIM_QUANTITY -> claimQuantity(draft, command, placer);
+        case REPORT_RESTORE ->
+            report(draft, Objects.requireNonNull(dataset), command.restoreStep());
         case DELETE -> {
           int id = Objects.requireNonNull(dataset).id();
           draft.removedDatasets.add(id);
@@ -188,10 +193,21 @@ final class CommandRunner implements Policy {
     }
   }
 
+  private static void report(Draft draft, Dataset dataset, RestoreStep step) {
+    draft.datasets.add(dataset.lacking(Periods.parse(dataset.unrestored()).minus(step.whole())));
+    if (!step.origin().isEmpty()) {
+      draft.origins.add(new RestoreNote(dataset.id(), step.origin()));
+    }
+  }
+
   private static void create(
       Draft draft, AdminCommand command, @Nullable Clocks clocks, LayerPlacer placer) {
     long horizonMillis = clocks == null ? 0 : clocks.agreedHorizon(command.retentionMillis());
     int dataset = draft.addDataset(command.name(), command.retentionMillis(), horizonMillis);
     FirstLayers.add(draft, dataset, Tile.Stage.FIRST, command.places(), placer);
+    if (command.kind() == AdminCommand.Kind.BEGIN_RESTORE) {
+      RestoreStep step = command.restoreStep();
+      draft.datasets.add(draft.datasets.removeLast().with(step.tags()).lacking(step.missing()));
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Gaps;
 import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.RestoreNote;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
@@ -28,6 +29,7 @@ final class Draft {
   final List<Dataset> datasets = new ArrayList<>();
   final List<Integer> removedDatasets = new ArrayList<>();
   final List<Integer> removedTiles = new ArrayList<>();
+  final List<RestoreNote> origins = new ArrayList<>();
   long clusterId;
   Voters voters;
   long trim;
@@ -154,6 +156,7 @@ final class Draft {
         datasets,
         removedDatasets,
         List.copyOf(tiles.values()),
-        removedTiles);
+        removedTiles,
+        origins);
   }
 }

@@ -68,6 +68,11 @@ record LossAcceptance(Context context, LastHeartbeats heartbeats) {
             () -> placement.fill(List.of(), Placement.Measure.HEAT));
       }
     }
+    if (draft.map.has(Feature.RESTORES)) {
+      draft.map.datasets().stream()
+          .filter(dataset -> datasets.contains(dataset.id()))
+          .forEach(dataset -> draft.datasets.add(dataset.withLossAt(draft.cut)));
+    }
     // Some of their replicas may have taken over rows that are now lost.
     draft.map.plannedTiles().stream()
         .filter(tile -> datasets.contains(tile.shape().dataset()))

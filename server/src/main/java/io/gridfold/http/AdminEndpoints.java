@@ -6,12 +6,15 @@ import io.gridfold.api.Changes;
 import io.gridfold.api.LostReadings;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
+import io.gridfold.api.RestoreStep;
 import io.gridfold.api.Service;
 import io.gridfold.input.TagsJson;
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -71,12 +74,7 @@ record AdminEndpoints(Service service) {
             exchange,
             TAGS_BYTES,
             (bytes, length) -> {
-              Tags tags;
-              try {
-                tags = TagsJson.read(Json.MAPPER.readTree(bytes, 0, length));
-              } catch (JacksonException e) {
-                throw Json.refusal(e);
-              }
+              Tags tags = tags(bytes, length);
               replyCut(
                   exchange,
                   "declare the tags of dataset "
@@ -84,6 +82,75 @@ record AdminEndpoints(Service service) {
                       + (millis == 0 ? "" : ", if new with a retention of " + millis + "ms"),
                   changes(exchange).declare(dataset, tags, millis));
             }));
+  }
+
+  private static Tags tags(byte[] bytes, int length) {
+    try {
+      return TagsJson.read(Json.MAPPER.readTree(bytes, 0, length));
+    } catch (JacksonException e) {
+      throw Json.refusal(e);
+    }
+  }
+
+  void beginRestore(Exchange exchange, Parameters parameters) {
+    String dataset = parameters.dataset();
+    long millis = firstRetention(parameters);
+    Periods times = times(parameters.require("times"));
+    exchange.readBody(
+        new Body(
+            exchange,
+            TAGS_BYTES,
+            (bytes, length) ->
+                replyCut(
+                    exchange,
+                    "begin the restore of dataset " + dataset,
+                    changes(exchange)
+                        .restore(
+                            dataset, RestoreStep.creating(tags(bytes, length), times), millis))));
+  }
+
+  void noteOrigin(Exchange exchange, Parameters parameters) {
+    String dataset = parameters.dataset();
+    String origin = parameters.require("origin");
+    if (!origin.matches("[\\w,.-]{1,500}")) {
+      throw HttpError.badRequest("origin must have 1 to 500 letters, digits and any of _,.-");
+    }
+    replyCut(
+        exchange,
+        "note the origin of dataset " + dataset,
+        changes(exchange).restore(dataset, RestoreStep.noting(datasetId(parameters), origin), 0));
+  }
+
+  void endRestore(Exchange exchange, Parameters parameters) {
+    String dataset = parameters.dataset();
+    Periods times = parameters.get("times") instanceof String text ? times(text) : Periods.ALL;
+    replyCut(
+        exchange,
+        "end the restore of dataset "
+            + dataset
+            + (times.equals(Periods.ALL) ? "" : " for the times " + times.text()),
+        changes(exchange).restore(dataset, RestoreStep.finishing(datasetId(parameters), times), 0));
+  }
+
+  private static Periods times(String text) {
+    String expected =
+        "times must look like 1000-2000,5000-6000, in epoch milliseconds, but got " + quote(text);
+    if (text.isEmpty()) {
+      throw HttpError.badRequest(expected);
+    }
+    try {
+      return Periods.parse(text);
+    } catch (IllegalArgumentException _) {
+      throw HttpError.badRequest(expected);
+    }
+  }
+
+  private static int datasetId(Parameters parameters) {
+    String id = Objects.requireNonNullElse(parameters.get("id"), "0");
+    if (!id.matches("[0-9]{1,9}")) {
+      throw HttpError.badRequest("id must be a dataset's, but is " + quote(id));
+    }
+    return Integer.parseInt(id);
   }
 
   private static @Nullable String retention(byte[] bytes, int length) {

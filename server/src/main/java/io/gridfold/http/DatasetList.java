@@ -47,6 +47,9 @@ final class DatasetList {
       if (!dataset.tags().isEmpty()) {
         out.writePOJOProperty("tags", TagsJson.write(dataset.tags()));
       }
+      if (!dataset.unrestored().isEmpty()) {
+        out.writeStringProperty("unrestored", dataset.unrestored().text());
+      }
       if (catalog.ids().get(dataset.name()) instanceof Integer id) {
         out.writeNumberProperty("id", id);
       }

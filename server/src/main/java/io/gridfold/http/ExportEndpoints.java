@@ -116,6 +116,7 @@ record ExportEndpoints(Service service) {
         () -> service.exportAll(scan, cut),
         catalog -> {
           exchange.lease.grow(DatasetList.printingBytes(catalog.datasets()));
+          exchange.lease.grow(3L * catalog.origins().stream().mapToInt(String::length).sum());
           var writer = new BackupWriter(catalog, scan.mayRepeat());
           return new Form(
               "application/octet-stream",

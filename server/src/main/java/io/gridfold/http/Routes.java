@@ -72,6 +72,15 @@ final class Routes {
         new Route(PUT, DATASET + "/tags", ADMIN, List.of("retention"), admin::declare)
             .readingBody(),
         onDataset(GET, "/tags", READ, NONE, status::tags).forAnyRight(),
+        new Route(
+                PUT,
+                DATASET + "/restore",
+                ADMIN,
+                List.of("times", "retention"),
+                admin::beginRestore)
+            .readingBody(),
+        new Route(POST, DATASET + "/restore", ADMIN, List.of("id", "origin"), admin::noteOrigin),
+        new Route(DELETE, DATASET + "/restore", ADMIN, List.of("id", "times"), admin::endRestore),
         new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),
         new Route(POST, "/v1/bootstrap", ADMIN, List.of("replace"), admin::bootstrap),
         new Route(POST, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::drain),

@@ -18,8 +18,9 @@ public final class Backup {
 
   /**
    * The cut, the number of datasets, and each one's name, retention and horizon. From version 2 on,
-   * a 16-bit length and the text of its tags follow. In a whole backup from a node of 0.5.1 or
-   * later, it ends with the body of a {@link #PART}, which earlier releases pass over.
+   * a 16-bit length and the text of its tags follow. Nodes of 0.5.1 or later add what earlier
+   * releases pass over: each dataset's last cut with an accepted loss; the number of restores'
+   * notes, and each with a 16-bit length; and in a whole backup, the body of a {@link #PART}.
    */
   static final byte CATALOG = 'C';
 

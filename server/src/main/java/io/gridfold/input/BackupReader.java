@@ -2,6 +2,7 @@ package io.gridfold.input;
 
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.RowsCodec;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
@@ -68,7 +69,7 @@ public final class BackupReader {
       var body = ByteBuffer.wrap(first.body());
       var read = readCatalog(body, version == Backup.TAGGED_VERSION);
       var origin = part ? ByteBuffer.wrap(ids.body()) : body;
-      catalog = part || origin.hasRemaining() ? withIds(read, origin) : read;
+      catalog = part || origin.hasRemaining() ? withIds(read, body, origin) : read;
     } catch (BufferUnderflowException e) {
       throw damaged("its catalog ends early");
     }
@@ -128,7 +129,17 @@ public final class BackupReader {
     return new Service.Catalog(cut, List.copyOf(datasets));
   }
 
-  private static Service.Catalog withIds(Service.Catalog read, ByteBuffer body) {
+  private static Service.Catalog withIds(Service.Catalog read, ByteBuffer events, ByteBuffer body) {
+    var lostAt = new HashMap<String, Long>();
+    var origins = new ArrayList<String>();
+    if (events.hasRemaining()) {
+      read.datasets().forEach(one -> lostAt.put(one.name(), events.getLong()));
+      for (int left = events.getInt(); left > 0; left--) {
+        byte[] text = new byte[events.getChar()];
+        events.get(text);
+        origins.add(new String(text, StandardCharsets.US_ASCII));
+      }
+    }
     var ids = new HashMap<String, Integer>();
     var datasets = new ArrayList<Service.DatasetInfo>();
     for (Service.DatasetInfo one : read.datasets()) {
@@ -139,13 +150,19 @@ public final class BackupReader {
       }
       datasets.add(
           new Service.DatasetInfo(
-              one.name(), one.retentionMillis(), one.horizonMillis(), one.tags(), fallen));
+              one.name(),
+              one.retentionMillis(),
+              one.horizonMillis(),
+              one.tags(),
+              fallen,
+              Periods.NONE,
+              lostAt.getOrDefault(one.name(), 0L)));
     }
     var writers = new HashMap<Long, Long>();
     while (body.hasRemaining()) {
       writers.put(body.getLong(), body.getLong());
     }
-    return new Service.Catalog(read.cut(), datasets, ids, writers);
+    return new Service.Catalog(read.cut(), datasets, ids, writers, origins);
   }
 
   private Frame frame() throws IOException {

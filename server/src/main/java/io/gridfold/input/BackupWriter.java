@@ -50,10 +50,27 @@ public final class BackupWriter {
     if (part) {
       out.writeBytes(seal(frame(Backup.PART, origin.remaining()).put(origin)));
     }
-    ByteBuffer tail = part || catalog.writers().isEmpty() ? ByteBuffer.allocate(0) : origin;
-    out.writeBytes(
-        seal(frame(Backup.CATALOG, body.position() + tail.remaining()).put(body.flip()).put(tail)));
+    boolean isOfNode = !catalog.writers().isEmpty();
+    ByteBuffer events = isOfNode ? lossesAndRestores() : ByteBuffer.allocate(0);
+    ByteBuffer tail = isOfNode && !part ? origin : ByteBuffer.allocate(0);
+    int length = body.position() + events.remaining() + tail.remaining();
+    out.writeBytes(seal(frame(Backup.CATALOG, length).put(body.flip()).put(events).put(tail)));
     return out.toByteArray();
+  }
+
+  private ByteBuffer lossesAndRestores() {
+    var body =
+        ByteBuffer.allocate(
+            8 * names.size()
+                + 4
+                + catalog.origins().stream().mapToInt(text -> 2 + text.length()).sum());
+    catalog.datasets().forEach(dataset -> body.putLong(dataset.lostAt()));
+    body.putInt(catalog.origins().size());
+    catalog
+        .origins()
+        .forEach(text ->
+            body.putChar((char) text.length()).put(text.getBytes(StandardCharsets.US_ASCII)));
+    return body.flip();
   }
 
   /** What tells these datasets from others of their names. */

@@ -4,12 +4,14 @@ import io.gridfold.api.Changes;
 import io.gridfold.api.LostReadings;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
+import io.gridfold.api.RestoreStep;
 import io.gridfold.api.Sending;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.reading.MixedQuantities;
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,7 +97,8 @@ public final class AdminCommands {
   public static @Nullable Refusal obstacle(AdminCommand command, LedgerView view) {
     ClusterMap map = view.map();
     return switch (command.kind()) {
-      case CREATE -> creationObstacle(command, map);
+      case CREATE, BEGIN_RESTORE -> creationObstacle(command, map);
+      case REPORT_RESTORE -> reportObstacle(command, map);
       case DECLARE -> declarationObstacle(command, map);
       case CLAIM_QUANTITY -> quantityObstacle(command, map);
       case RETAIN, DELETE ->
@@ -131,6 +134,17 @@ public final class AdminCommands {
                 String.join(", ", Quantities.of(dataset).names()),
                 Quantities.nameIn(command.tags())))
         : creationObstacle(command, map);
+  }
+
+  private static @Nullable Refusal reportObstacle(AdminCommand command, ClusterMap map) {
+    int id = command.restoreStep().datasetId();
+    if (map.dataset(command.name()) instanceof Dataset dataset && (id == 0 || id == dataset.id())) {
+      return null;
+    }
+    return id == 0
+        ? Refusals.noDataset(command.name())
+        : new Refusal(
+            Reason.NOT_FOUND, "the dataset " + command.name() + " was deleted during the restore");
   }
 
   private static @Nullable Refusal drainObstacle(AdminCommand command, ClusterMap map) {
@@ -282,6 +296,35 @@ public final class AdminCommands {
         });
   }
 
+  /** See {@link Changes#restore}. */
+  public void restore(
+      String name,
+      RestoreStep step,
+      long retentionMillis,
+      Sending sending,
+      CompletableFuture<Long> done) {
+    var kind = step.creates() ? AdminCommand.Kind.BEGIN_RESTORE : AdminCommand.Kind.REPORT_RESTORE;
+    Runnable command =
+        () ->
+            run(
+                new AdminCommand(kind, name, retentionMillis, step.text(), List.of(), 0),
+                sending,
+                done);
+    if (context.map().has(Feature.RESTORES)) {
+      command.run();
+      return;
+    }
+    whenFresh(
+        done,
+        () -> {
+          if (context.map().has(Feature.RESTORES)) {
+            command.run();
+          } else {
+            done.complete(context.view().cut());
+          }
+        });
+  }
+
   /** Runs an acceptance, and ends the future with what it gave up. */
   public void acceptLoss(long id, Sending sending, CompletableFuture<LostReadings> done) {
     var run = new CompletableFuture<Long>();
@@ -316,7 +359,8 @@ public final class AdminCommands {
           retentionMillis > 0
               && map.dataset(command.name()) instanceof Dataset dataset
               && (dataset.retentionMillis() == 0 || retentionMillis < dataset.retentionMillis());
-      case CREATE, DECLARE, CLAIM_QUANTITY, DRAIN, CANCEL_DRAIN -> false;
+      case CREATE, DECLARE, CLAIM_QUANTITY, DRAIN, CANCEL_DRAIN, BEGIN_RESTORE, REPORT_RESTORE ->
+          false;
     };
   }
 
@@ -373,6 +417,7 @@ public final class AdminCommands {
   /** Such a command undoes no other, so it may be sent until it shows. */
   private static boolean onlyFillsIn(AdminCommand command) {
     return command.kind() == AdminCommand.Kind.CREATE
+        || command.kind() == AdminCommand.Kind.BEGIN_RESTORE
         || command.kind() == AdminCommand.Kind.CLAIM_QUANTITY;
   }
 
@@ -486,7 +531,7 @@ public final class AdminCommands {
   private static boolean concerns(Change change, Pending one) {
     String name = one.command.name();
     return switch (one.command.kind()) {
-      case CREATE, RETAIN, DECLARE, CLAIM_QUANTITY, DELETE ->
+      case CREATE, RETAIN, DECLARE, CLAIM_QUANTITY, DELETE, BEGIN_RESTORE, REPORT_RESTORE ->
           change.removedDatasets().contains(one.datasetId)
               || change.datasets().stream().anyMatch(dataset -> dataset.name().equals(name));
       case DRAIN, CANCEL_DRAIN ->
@@ -499,7 +544,15 @@ public final class AdminCommands {
     ClusterMap map = context.map();
     Dataset dataset = map.dataset(one.command.name());
     return switch (one.command.kind()) {
-      case CREATE -> dataset != null;
+      case CREATE, BEGIN_RESTORE -> dataset != null;
+      case REPORT_RESTORE -> {
+        RestoreStep step = one.command.restoreStep();
+        yield dataset != null
+            && reportObstacle(one.command, map) == null
+            && Periods.parse(dataset.unrestored()).within(step.whole()).isEmpty()
+            && (step.origin().isEmpty()
+                || map.origins().contains(new RestoreNote(dataset.id(), step.origin())));
+      }
       case RETAIN -> dataset != null && dataset.retentionMillis() == one.command.retentionMillis();
       case DECLARE ->
           dataset != null

@@ -1,6 +1,9 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.gridfold.env.NodeId;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +21,11 @@ public record Change(
     @JsonProperty("datasets") List<Dataset> datasets,
     @JsonProperty("removedDatasets") List<Integer> removedDatasets,
     @JsonProperty("tiles") List<Tile> tiles,
-    @JsonProperty("removedTiles") List<Integer> removedTiles) {
+    @JsonProperty("removedTiles") List<Integer> removedTiles,
+    @JsonProperty("origins")
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<RestoreNote> origins) {
   /**
    * The map's single values.
    *

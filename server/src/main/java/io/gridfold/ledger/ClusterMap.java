@@ -5,9 +5,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -22,6 +24,7 @@ public final class ClusterMap {
   private final Map<Integer, StreamInfo> streams = new TreeMap<>();
   private final Map<Integer, Dataset> datasets = new TreeMap<>();
   private final Map<String, Dataset> datasetsByName = new HashMap<>();
+  private final SequencedSet<RestoreNote> origins = new LinkedHashSet<>();
   private final TileTable tiles;
   private Change.Header header = Change.Header.NONE;
   private @Nullable Groups groups;
@@ -213,6 +216,11 @@ public final class ClusterMap {
     return Collections.unmodifiableCollection(datasets.values());
   }
 
+  /** The oldest first. */
+  public Collection<RestoreNote> origins() {
+    return Collections.unmodifiableCollection(origins);
+  }
+
   public @Nullable Dataset dataset(int id) {
     return datasets.get(id);
   }
@@ -274,6 +282,10 @@ public final class ClusterMap {
       datasets.put(dataset.id(), dataset);
       datasetsByName.put(dataset.name(), dataset);
     }
+    origins.addAll(change.origins());
+    while (origins.size() > RestoreNote.MAX_COUNT) {
+      origins.removeFirst();
+    }
     if (!change.tiles().isEmpty() || !change.removedTiles().isEmpty()) {
       tilesChangedAt = changedAt;
     }
@@ -296,6 +308,7 @@ public final class ClusterMap {
         List.copyOf(datasets()),
         List.of(),
         List.copyOf(tiles.unsettled()),
-        List.of());
+        List.of(),
+        List.copyOf(origins));
   }
 }

@@ -4,9 +4,12 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -20,6 +23,8 @@ import java.util.stream.Stream;
  * @param drops what stays dropped although the horizon has since fallen below it
  * @param tags as {@link Tags#text} gives them
  * @param quantity its {@link Quantities} as text, which is empty before its first line
+ * @param unrestored the times that its restore has yet to load, as {@link Periods#text} gives them
+ * @param lostAt the last cut that accepted a loss of its readings, or 0
  */
 public record Dataset(
     @JsonProperty("id") int id,
@@ -37,7 +42,12 @@ public record Dataset(
     @JsonProperty("quantity")
         @JsonInclude(JsonInclude.Include.NON_EMPTY)
         @JsonSetter(nulls = Nulls.AS_EMPTY)
-        String quantity) {
+        String quantity,
+    @JsonProperty("unrestored")
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        String unrestored,
+    @JsonProperty("lostAt") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lostAt) {
   public static final int MAX_COUNT = 1_000;
 
   /**
@@ -50,15 +60,54 @@ public record Dataset(
       @JsonProperty("nextStream") int nextStream) {}
 
   public Dataset(int id, String name, long retentionMillis, long horizonMillis) {
-    this(id, name, retentionMillis, horizonMillis, List.of(), "", "");
+    this(id, name, retentionMillis, horizonMillis, List.of(), "", "", "", 0);
   }
 
   public Dataset with(Tags newTags) {
-    return new Dataset(id, name, retentionMillis, horizonMillis, drops, newTags.text(), quantity);
+    return new Dataset(
+        id,
+        name,
+        retentionMillis,
+        horizonMillis,
+        drops,
+        newTags.text(),
+        quantity,
+        unrestored,
+        lostAt);
   }
 
   public Dataset measuring(String newQuantity) {
-    return new Dataset(id, name, retentionMillis, horizonMillis, drops, tags, newQuantity);
+    return new Dataset(
+        id, name, retentionMillis, horizonMillis, drops, tags, newQuantity, unrestored, lostAt);
+  }
+
+  public Dataset lacking(Periods times) {
+    return new Dataset(
+        id, name, retentionMillis, horizonMillis, drops, tags, quantity, times.text(), lostAt);
+  }
+
+  public Dataset withLossAt(long cut) {
+    return new Dataset(
+        id, name, retentionMillis, horizonMillis, drops, tags, quantity, unrestored, cut);
+  }
+
+  /** Throws a refusal if a restore has yet to load readings of a box's times. */
+  public void requireRestored(Box box) {
+    if (!unrestored.isEmpty()) {
+      Periods missing =
+          Periods.parse(unrestored)
+              .within(Periods.of(Math.max(box.fromMillis(), horizonMillis), box.untilMillis()));
+      if (!missing.isEmpty()) {
+        throw new Refusal(
+            Refusal.Reason.UNAVAILABLE,
+            ("the restore of %1$s has not loaded all readings between %2$s and %3$s. If it has ended, run it again with --merge,"
+                    + " or do without them by DELETE /v1/datasets/%1$s/restore")
+                .formatted(
+                    name,
+                    Instant.ofEpochMilli(missing.list().getFirst().fromMillis()),
+                    Instant.ofEpochMilli(missing.list().getLast().untilMillis())));
+      }
+    }
   }
 
   public Dataset raised(long newRetentionMillis, long newHorizonMillis) {
@@ -69,7 +118,9 @@ public record Dataset(
         newHorizonMillis,
         drops.stream().filter(drop -> drop.horizonMillis > newHorizonMillis).toList(),
         tags,
-        quantity);
+        quantity,
+        unrestored,
+        lostAt);
   }
 
   public Dataset lowered(long newRetentionMillis, long newHorizonMillis, Change.NextIds next) {
@@ -81,7 +132,9 @@ public record Dataset(
         newHorizonMillis,
         Stream.concat(drops.stream(), Stream.of(drop)).toList(),
         tags,
-        quantity);
+        quantity,
+        unrestored,
+        lostAt);
   }
 
   /** The earliest time that counts in a tile's files. */
@@ -107,7 +160,9 @@ public record Dataset(
         retentionMillis,
         horizonMillis,
         Tags.parse(tags),
-        drops.stream().collect(Collectors.toMap(Drop::nextTile, Drop::horizonMillis, Math::max)));
+        drops.stream().collect(Collectors.toMap(Drop::nextTile, Drop::horizonMillis, Math::max)),
+        Periods.parse(unrestored),
+        lostAt);
   }
 
   /** The part of a box that retention has left. */

@@ -26,6 +26,9 @@ public enum Feature {
   /** A node that stands aside tells the leader why. */
   ASIDE_WARNINGS(2),
 
+  /** The map keeps what restores have yet to load, their notes, and when a loss was accepted. */
+  RESTORES(2),
+
   /** A replica may say that a read has failed on a fault in the program. */
   FAILED_READS(2),
 

@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import io.gridfold.api.RestoreStep;
 import io.gridfold.env.Message;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Tags;
@@ -69,7 +70,8 @@ public sealed interface LeaderMessage extends Message {
    * that cut, if a write that it would reach has come since.
    *
    * @param name of the dataset or the node, or the id of the loss
-   * @param tags for a declaration, the text of those wanted; for a claim, the quantity
+   * @param tags for a declaration, the text of those wanted; for a claim, the quantity; for a
+   *     restore, its step
    * @param places for a creation, where some of the first rows lie
    */
   record AdminCommand(
@@ -92,7 +94,13 @@ public sealed interface LeaderMessage extends Message {
       DRAIN,
       CANCEL_DRAIN,
       ACCEPT_LOSS,
-      CLAIM_QUANTITY
+      CLAIM_QUANTITY,
+      BEGIN_RESTORE,
+      REPORT_RESTORE
+    }
+
+    public RestoreStep restoreStep() {
+      return RestoreStep.parse(tags);
     }
 
     AdminCommand after(long cut) {

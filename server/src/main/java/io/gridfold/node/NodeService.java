@@ -6,6 +6,7 @@ import io.gridfold.api.Export;
 import io.gridfold.api.LostReadings;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
+import io.gridfold.api.RestoreStep;
 import io.gridfold.api.Sending;
 import io.gridfold.api.Service;
 import io.gridfold.env.Env;
@@ -222,7 +223,7 @@ final class NodeService implements Service {
 
   @Override
   public CompletableFuture<Export> export(String dataset, List<Box> boxes, Scan scan) {
-    return onLoop((node, done) -> node.roles.exports.export(dataset, boxes, scan, done));
+    return onLoop((node, done) -> node.roles.exports.exportWhole(dataset, boxes, scan, done));
   }
 
   @Override
@@ -238,6 +239,11 @@ final class NodeService implements Service {
   @Override
   public CompletableFuture<Long> create(String dataset, long retentionMillis) {
     return unconditional.create(dataset, retentionMillis);
+  }
+
+  @Override
+  public CompletableFuture<Long> restore(String dataset, RestoreStep step, long retentionMillis) {
+    return unconditional.restore(dataset, step, retentionMillis);
   }
 
   @Override
@@ -359,6 +365,12 @@ final class NodeService implements Service {
     @Override
     public CompletableFuture<Long> create(String dataset, long retentionMillis) {
       return command(AdminCommand.Kind.CREATE, dataset, retentionMillis);
+    }
+
+    @Override
+    public CompletableFuture<Long> restore(String dataset, RestoreStep step, long retentionMillis) {
+      return onLoop((node, done) ->
+          node.roles.commands.restore(dataset, step, retentionMillis, sending, done));
     }
 
     @Override

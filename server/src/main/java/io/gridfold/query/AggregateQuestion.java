@@ -6,6 +6,7 @@ import io.gridfold.breakdown.TileTallies;
 import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.reading.Box;
 import io.gridfold.reading.Breakdown;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.PieceCells;
@@ -82,7 +83,9 @@ final class AggregateQuestion implements Question {
       boolean isPiece = parts.get(part).asked() != null;
       totals.add(new Totals(isPiece ? 0 : parts.get(part).count()));
       pieces.add(new PieceShares());
-      map.addShares(found, parts.get(part).bounds(), part, shares);
+      Box bounds = parts.get(part).bounds();
+      found.requireRestored(bounds);
+      map.addShares(found, bounds, part, shares);
       if (shares.size() > mostShares && parts.size() > Read.SMALL_PARTS) {
         throw new Refusal(
             Refusal.Reason.INVALID,

@@ -12,6 +12,7 @@ import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Refusals;
+import io.gridfold.ledger.RestoreNote;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Scan;
 import io.gridfold.tile.TileMessage.ScansHeld;
@@ -60,10 +61,33 @@ public final class ExportGateway {
     sweeper = new Pacer(context.loop(), () -> 50 * Tuning.MILLIS, this::sweep);
   }
 
+  /** Gives whatever the tiles have, as a hand-over needs. */
   public void export(String dataset, List<Box> boxes, Scan scan, CompletableFuture<Export> done) {
+    exportOne(map -> map.dataset(dataset), boxes, scan, done);
+  }
+
+  /** The same for a client, who is refused the times that a restore has yet to load. */
+  public void exportWhole(
+      String dataset, List<Box> boxes, Scan scan, CompletableFuture<Export> done) {
+    exportOne(
+        map -> {
+          Dataset found = map.dataset(dataset);
+          boxes.forEach(found::requireRestored);
+          return found;
+        },
+        boxes,
+        scan,
+        done);
+  }
+
+  private void exportOne(
+      Function<TileMap, Dataset> dataset,
+      List<Box> boxes,
+      Scan scan,
+      CompletableFuture<Export> done) {
     take(
         new Order(
-            map -> Listing.of(List.of(map.dataset(dataset))),
+            map -> Listing.of(List.of(dataset.apply(map))),
             boxes,
             scan,
             OptionalLong.empty(),
@@ -205,7 +229,10 @@ public final class ExportGateway {
             opening.listing.byName(),
             opening.listing.ids(),
             context.view().chain().reigns().stream()
-                .collect(Collectors.toMap(Chain.Reign::firstCut, Chain.Reign::writer)));
+                .collect(Collectors.toMap(Chain.Reign::firstCut, Chain.Reign::writer)),
+            order.scan.mayRepeat()
+                ? context.map().origins().stream().map(RestoreNote::text).toList()
+                : List.of());
     var export =
         new TileExport(
             context,

@@ -6,6 +6,7 @@ import io.gridfold.api.Export;
 import io.gridfold.api.LostReadings;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
+import io.gridfold.api.RestoreStep;
 import io.gridfold.api.Sending;
 import io.gridfold.api.Service;
 import io.gridfold.breakdown.BreakdownVisitor;
@@ -290,6 +291,11 @@ final class MemoryService implements Service {
 
   @Override
   public CompletableFuture<Long> claimQuantity(String dataset, String quantity) {
+    return CompletableFuture.completedFuture(0L);
+  }
+
+  @Override
+  public CompletableFuture<Long> restore(String dataset, RestoreStep step, long retentionMillis) {
     return CompletableFuture.completedFuture(0L);
   }
 

@@ -52,6 +52,9 @@ class OpenApiTest {
       acceptLoss|id=7|
       token||
       noteRestore|cut=7&datasets=2|
+      beginRestore|times=1-2|{}
+      noteOrigin|id=1&origin=a|
+      endRestore||
       bootstrap||
       drain||
       cancelDrain||

@@ -44,6 +44,9 @@ class RightsTest {
       PUT /v1/datasets/{name}/tags admin
       GET /v1/datasets/{name}/tags any
       DELETE /v1/datasets/{name} admin
+      PUT /v1/datasets/{name}/restore admin
+      POST /v1/datasets/{name}/restore admin
+      DELETE /v1/datasets/{name}/restore admin
       POST /v1/nodes/{name}/drain admin
       DELETE /v1/nodes/{name}/drain admin
       POST /v1/drills/pause-merging admin

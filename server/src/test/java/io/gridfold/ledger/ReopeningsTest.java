@@ -29,6 +29,7 @@ class ReopeningsTest {
   private void run(List<Dataset> made, List<Integer> deleted) {
     reopenings.onCommands(
         new Change(
-            ++cut, null, List.of(), List.of(), List.of(), made, deleted, List.of(), List.of()));
+            ++cut, null, List.of(), List.of(), List.of(), made, deleted, List.of(), List.of(),
+            List.of()));
   }
 }

@@ -68,6 +68,7 @@ final class AcceptedLossTest {
         loss.parts(), call(node -> Client.naming(node).acceptLoss(id)).resultNow().parts());
     assertEquals(List.of(), call(Service::loss).resultNow().parts());
     call(Service::exportAll).resultNow().close();
+    assertTrue(call(Service::datasets).resultNow().datasets().getFirst().lostAt() > id);
   }
 
   /** The first two nodes that get its chunk are the only ones to see its rows. Names them. */

@@ -84,11 +84,12 @@ public final class BackupCommand implements Callable<Integer> {
     }
     Service.Catalog held = !overwrite && Saver.wouldReplace(file) ? catalogInFile() : NOTHING;
     Gridfold client = cluster.connect();
+    // If another run has written the file meanwhile, that may be the newer backup.
     Saver.save(
         () -> client.download("/v1/backup"),
         file,
         (in, out) -> copy(in, out, held),
-        () -> isInDoubt);
+        () -> isInDoubt || (!overwrite && !catalogInFile().equals(held)));
     Progress.say("Backed up " + summary + ".");
     return 0;
   }
@@ -132,6 +133,14 @@ public final class BackupCommand implements Callable<Integer> {
       throw new IOException(
           "%s holds %s, which has since been deleted and made again. Give another name, or --overwrite"
               .formatted(file, String.join(", ", remade)));
+    }
+    for (Service.DatasetInfo dataset : catalog.datasets()) {
+      if (dataset.lostAt() > held.cut() && held.ids().containsKey(dataset.name())) {
+        throw new IOException(
+            ("%s may hold the readings of %s whose loss was accepted. Restore it with --merge first."
+                    + " Then give another name, or --overwrite")
+                .formatted(file, dataset.name()));
+      }
     }
   }
 

@@ -11,12 +11,14 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A single backup file, which is checked whole before any of it is loaded. */
 final class FileReadings implements SavedReadings {
   private final Path file;
   private final RestoreChoice choice;
   private final Sources loaded;
+  private Service.@Nullable Catalog checked;
 
   FileReadings(Path file, RestoreChoice choice) throws IOException {
     if (Saver.isStream(file)) {
@@ -36,6 +38,7 @@ final class FileReadings implements SavedReadings {
         var in = source.open(file)) {
       var reader = new BackupReader(in);
       Service.Catalog catalog = reader.catalog();
+      checked = catalog;
       RestorePlan plan = planner.apply(choice.of(catalog));
       forEachChosen(
           reader,
@@ -56,15 +59,21 @@ final class FileReadings implements SavedReadings {
   }
 
   @Override
-  public void load(Packer packer, Listing cluster) throws IOException {
+  public void load(Packer packer, Listing cluster, RestoreMarks marks) throws IOException {
     try (var in = loaded.open(file)) {
       var reader = new BackupReader(in);
+      if (!reader.catalog().equals(checked)) {
+        throw new IOException(
+            file + " was replaced after it had been checked. No reading was restored");
+      }
       Service.Catalog catalog = choice.of(reader.catalog());
       forEachChosen(
           reader,
           (dataset, rows) ->
               packer.add(dataset, Objects.requireNonNull(catalog.tags(dataset)), rows));
     }
+    packer.flush();
+    marks.onWhole(_ -> choice.timesFrom(0));
   }
 
   private void forEachChosen(BackupReader reader, BiConsumer<String, Rows> sink)

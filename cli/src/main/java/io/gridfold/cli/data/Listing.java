@@ -1,6 +1,7 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.client.Gridfold;
+import io.gridfold.reading.Periods;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,13 +10,17 @@ import tools.jackson.databind.JsonNode;
 
 /** A cluster's datasets at one cut, by name. */
 record Listing(
-    Map<String, Retention> retentions, Map<String, String> ids, Map<String, Long> horizons) {
+    Map<String, Retention> retentions,
+    Map<String, String> ids,
+    Map<String, Long> horizons,
+    Map<String, Periods> unrestored) {
   static Listing of(Gridfold client) {
-    var listing = new Listing(new TreeMap<>(), new HashMap<>(), new HashMap<>());
+    var listing = new Listing(new TreeMap<>(), new HashMap<>(), new HashMap<>(), new HashMap<>());
     for (JsonNode dataset : client.request("GET", "/v1/datasets", null).path("datasets")) {
       String name = dataset.path("name").asString();
       listing.retentions.put(name, new Retention(dataset.path("retention_ms").asLong()));
       listing.horizons.put(name, dataset.path("horizon_ms").asLong());
+      listing.unrestored.put(name, Periods.parse(dataset.path("unrestored").asString("")));
       listing.ids.put(name, dataset.path("id").asString());
     }
     return listing;

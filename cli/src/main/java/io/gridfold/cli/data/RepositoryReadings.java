@@ -5,20 +5,24 @@ import io.gridfold.cli.repository.DamagedObjectException;
 import io.gridfold.cli.repository.HourObject;
 import io.gridfold.cli.repository.Manifest;
 import io.gridfold.cli.repository.ObjectReader;
+import io.gridfold.cli.repository.Origins;
 import io.gridfold.cli.repository.Repository;
 import io.gridfold.cli.repository.SavedDataset;
 import io.gridfold.cli.repository.Series;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
+import io.gridfold.client.Query;
 import io.gridfold.http.TimeRange;
 import io.gridfold.input.BackupReader;
 import io.gridfold.reading.Hours;
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,6 +56,7 @@ final class RepositoryReadings implements SavedReadings {
   private final AtomicLong rowsRead = new AtomicLong();
   private final RepeatCounter repeats = new RepeatCounter();
   private volatile long rowsToRead;
+  private final Map<String, Periods> damagedTimes = new HashMap<>();
   private int damaged;
 
   private boolean isNoted;
@@ -80,8 +85,8 @@ final class RepositoryReadings implements SavedReadings {
         SavedDataset.allOf(
             chosen,
             object ->
-                object.untilMillis() > times.fromMillis()
-                    && object.startMillis() < times.toMillis())) {
+                Math.min(object.untilMillis(), times.toMillis()) > times.fromMillis()
+                    && object.keptFromMillis() < times.toMillis())) {
       Service.DatasetInfo info = saved.info();
       datasets.add(info);
       if (choice.takes(info.name())) {
@@ -150,8 +155,12 @@ final class RepositoryReadings implements SavedReadings {
   @Override
   public RestorePlan plan(Function<Service.Catalog, RestorePlan> planner) {
     RestorePlan plan = planner.apply(choice.of(new Service.Catalog(manifest.cut(), datasets)));
-    items.forEach(
-        item -> plan.count(item.dataset, item.object().rows(), item.object().untilMillis() - 1));
+    items.forEach(item ->
+        plan.count(
+            item.dataset,
+            item.object().rows(),
+            Math.max(item.object().keptFromMillis(), choice.times().fromMillis()),
+            Math.min(item.object().untilMillis(), choice.times().toMillis()) - 1));
     Progress.say(
         "Backup %d, of %s, has cut %d. Reading %s of %s."
             .formatted(
@@ -169,7 +178,7 @@ final class RepositoryReadings implements SavedReadings {
     ObjectReader reader = open();
     try (var progress = new Progress(rowsRead::get, this::shareRead)) {
       for (Item item : items) {
-        readNext(reader, rows -> plan.count(item.dataset, chosenOf(item, rows, 0)));
+        readNext(reader, item, rows -> plan.count(item.dataset, chosenOf(item, rows, 0)));
       }
       Progress.say("Checked " + progress.summary(distinct(plan.rows())) + ".");
     }
@@ -179,7 +188,6 @@ final class RepositoryReadings implements SavedReadings {
   public void onTargets(Gridfold cluster, Map<String, String> ids) {
     try {
       note(cluster, ids, chosen, false);
-      isNoted = true;
     } catch (IOException | GridfoldException e) {
       Progress.say(
           "The restore goes on unrecorded, so back this cluster up before you delete any of its datasets: "
@@ -228,17 +236,45 @@ final class RepositoryReadings implements SavedReadings {
       if (whole) {
         repository.noteRestore(id, catalog, noted);
       } else {
-        repository.noteRestoreBegun(id, catalog, noted);
+        noteBegun(cluster, id, catalog, noted);
       }
     }
   }
 
+  /** With a key that may only read, the cluster keeps the note. */
+  private void noteBegun(Gridfold cluster, String id, Service.Catalog catalog, List<Series> some) {
+    try {
+      repository.noteRestoreBegun(id, catalog, some);
+      isNoted = true;
+    } catch (IOException e) {
+      Progress.say(
+          "The cluster keeps this restore's note, since the repository does not: "
+              + e.getMessage());
+      Origins.of(
+              catalog,
+              some,
+              manifest.number(),
+              choice.times().fromMillis(),
+              choice.times().toMillis())
+          .forEach((name, text) ->
+              RestoreCommand.persist(() ->
+                  cluster.request(
+                      "POST",
+                      Query.of(name)
+                          .with("id", String.valueOf(catalog.ids().get(name)))
+                          .with("origin", text)
+                          .path("restore"),
+                      null)));
+    }
+  }
+
   @Override
-  public void load(Packer packer, Listing cluster) throws IOException {
+  public void load(Packer packer, Listing cluster, RestoreMarks marks) throws IOException {
     if (items.removeIf(
             item ->
                 item.object().untilMillis() <= cluster.horizons().getOrDefault(item.dataset, 0L))
         && items.isEmpty()) {
+      marks.onWhole(_ -> choice.timesFrom(0));
       throw new IOException(
           "nothing was stored, since every reading is past its dataset's retention");
     }
@@ -248,6 +284,7 @@ final class RepositoryReadings implements SavedReadings {
       Item item = items.get(i);
       readNext(
           reader,
+          item,
           rows ->
               packer.add(
                   item.dataset,
@@ -260,18 +297,26 @@ final class RepositoryReadings implements SavedReadings {
       if (!endsHour && items.get(i + 1).saved.layer() != item.saved.layer()) {
         packer.flush();
       }
-      if (damaged == 0
-          && endsHour
-          && (last || System.nanoTime() - reportedAtNanos >= REPORT_NANOS)) {
+      if (endsHour && (last || System.nanoTime() - reportedAtNanos >= REPORT_NANOS)) {
         packer.flush();
-        Progress.say(
-            "The data are whole from %s on."
-                .formatted(
-                    Instant.ofEpochMilli(
-                        Math.max(item.object().startMillis(), choice.times().fromMillis()))));
+        markWhole(marks, last ? 0 : item.object().startMillis());
+        if (damaged == 0) {
+          Progress.say(
+              "The data are whole from %s on."
+                  .formatted(
+                      Instant.ofEpochMilli(
+                          Math.max(item.object().startMillis(), choice.times().fromMillis()))));
+        }
         reportedAtNanos = System.nanoTime();
       }
     }
+    // With no object left to load, an earlier run may still have left times open.
+    markWhole(marks, 0);
+  }
+
+  private void markWhole(RestoreMarks marks, long fromMillis) {
+    marks.onWhole(dataset ->
+        choice.timesFrom(fromMillis).minus(damagedTimes.getOrDefault(dataset, Periods.NONE)));
   }
 
   private ObjectReader open() {
@@ -279,12 +324,16 @@ final class RepositoryReadings implements SavedReadings {
     return new ObjectReader(repository, items.stream().map(Item::object).toList());
   }
 
-  private void readNext(ObjectReader reader, Consumer<Rows> sink) throws IOException {
+  private void readNext(ObjectReader reader, Item item, Consumer<Rows> sink) throws IOException {
     try {
       reader.next(sink.andThen(rows -> rowsRead.addAndGet(rows.size())));
 
     } catch (DamagedObjectException e) {
       damaged++;
+      damagedTimes.merge(
+          item.dataset,
+          Periods.of(item.object().keptFromMillis(), item.object().untilMillis()),
+          (some, more) -> some.plus(more).joinedTo(RestoreMarks.MOST_PERIODS, 0));
       Progress.say(String.valueOf(e.getMessage()));
     }
   }

@@ -4,6 +4,7 @@ import io.gridfold.api.Service;
 import io.gridfold.http.TimeRange;
 import io.gridfold.input.BadInputException;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
 import java.util.HashMap;
@@ -67,6 +68,11 @@ final class RestoreChoice {
       times = to == null ? new TimeRange(range.fromMillis(), Box.FOREVER) : range;
     }
     return times;
+  }
+
+  /** The chosen times, without any before this. */
+  Periods timesFrom(long leastMillis) {
+    return Periods.of(Math.max(leastMillis, times().fromMillis()), times().toMillis());
   }
 
   /** The chosen ones of a backup's datasets, under their new names. */

@@ -133,8 +133,15 @@ public final class RestoreCommand implements Callable<Integer> {
             persist(() -> DeclaredTags.add(client, dataset, tags));
           }
         });
-        missing.forEach(
-            (dataset, retention) -> create(client, dataset, retention, plan.tags.get(dataset)));
+        missing.forEach((dataset, retention) -> {
+          RestoreMarks.begin(
+              client,
+              dataset,
+              retention,
+              plan.tags.getOrDefault(dataset, Tags.NONE),
+              plan.times(dataset));
+          create(client, dataset, retention, plan.tags.get(dataset));
+        });
         Listing made = list(client);
         made.requireSame(plan.datasets(), checked);
         requireRetentions(missing, made);
@@ -142,8 +149,7 @@ public final class RestoreCommand implements Callable<Integer> {
         Map<String, String> ids =
             plan.datasets().stream().collect(Collectors.toMap(name -> name, made::id));
         saved.onTargets(client, ids);
-        saved.load(packer, made);
-        packer.flush();
+        saved.load(packer, made, new RestoreMarks(client, made, plan.datasets()));
         list(client).requireSame(plan.datasets(), made);
         uploader.requireSomeStored();
         saved.onLoaded(client, ids);
@@ -208,7 +214,7 @@ public final class RestoreCommand implements Callable<Integer> {
     return persist(() -> Listing.of(client));
   }
 
-  private static <T> T persist(Supplier<T> step) {
+  static <T> T persist(Supplier<T> step) {
     return Persistence.within(Duration.ofMinutes(1), _ -> {}, step);
   }
 }

@@ -2,11 +2,15 @@ package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.reading.Hours;
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -21,6 +25,10 @@ final class RestorePlan {
     final Retention saved;
     final Retention retention;
     final boolean exists;
+
+    /** The times of its readings, by their hours. */
+    final Map<Long, LongSummaryStatistics> times = new HashMap<>();
+
     long rows;
     long tooOld;
 
@@ -89,12 +97,29 @@ final class RestorePlan {
     }
   }
 
-  /** For rows of which only the latest time is known. */
-  void count(String dataset, long rows, long latestMillis) {
-    count(Objects.requireNonNull(targets.get(dataset)), rows, latestMillis);
+  /** For rows of one hour, of which only the bounds are known. */
+  void count(String dataset, long rows, long earliestMillis, long latestMillis) {
+    Target target = Objects.requireNonNull(targets.get(dataset));
+    count(target, 0, earliestMillis);
+    count(target, rows, latestMillis);
+  }
+
+  /**
+   * Covers a dataset's readings. It leaves the present out if it can, for the sake of a live feed.
+   */
+  Periods times(String dataset) {
+    return new Periods(
+            Objects.requireNonNull(targets.get(dataset)).times.values().stream()
+                .map(hour -> new Periods.Period(hour.getMin(), hour.getMax() + 1))
+                .toList())
+        .joinedTo(RestoreMarks.MOST_PERIODS, nowMillis);
   }
 
   private void count(Target target, long rows, long latestMillis) {
+    target
+        .times
+        .computeIfAbsent(Hours.hourOf(latestMillis), _ -> new LongSummaryStatistics())
+        .accept(latestMillis);
     target.rows += rows;
     if (!target.retention.isForever() && latestMillis < nowMillis - target.retention.millis()) {
       target.tooOld += rows;

@@ -20,8 +20,11 @@ interface SavedReadings {
   /** The same, once the cluster has acknowledged all that was loaded. */
   default void onLoaded(Gridfold cluster, Map<String, String> ids) {}
 
-  /** Hands every reading to the packer, but perhaps not those before their datasets' horizons. */
-  void load(Packer packer, Listing cluster) throws IOException;
+  /**
+   * Stores every reading, but perhaps not those before their datasets' horizons, and says which
+   * times are whole.
+   */
+  void load(Packer packer, Listing cluster, RestoreMarks marks) throws IOException;
 
   /** Words for how many readings are in so many rows that were loaded. */
   default String distinct(long rows) {

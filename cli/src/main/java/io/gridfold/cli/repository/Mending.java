@@ -80,13 +80,14 @@ record Mending(Map<String, DamagedObjectException> damage, Consumer<String> note
         rowsIn(
             series.only(one -> one.hour() == object.hour() && !fetched.contains(one)).objects(),
             object.hour());
-    // A cluster also lacks readings whose loss was accepted, which only their number shows. The
-    // hour's other readings can hide that, so one that may be sound goes only if none is missing.
+    // A loss that was accepted before 0.5.1 shows only in the number of readings. The hour's other
+    // readings can hide that, so one that may be sound goes only if none is missing.
     boolean areEnough =
         damageOf(object).mayPass()
             ? rows >= savedRows
             : object.fromMillis() > 0 || rows >= object.rows();
     return areEnough
+        && dataset.lostAt() <= holder.at().cut()
         && object.keptFromMillis() >= ClusterState.droppedBefore(dataset, holder.lastFall());
   }
 

@@ -262,7 +262,7 @@ public final class Repository implements Closeable {
   /** The restores of some series that are part of a cluster's history. */
   Restores restores(ClusterState state, List<Series> series, Consumer<String> onDamage)
       throws IOException {
-    var restores = new ArrayList<Restore>();
+    var restores = new ArrayList<>(Origins.restores(state, series));
     for (String key : store.list(RESTORES + "/" + state.cluster).keySet()) {
       try {
         if (key.endsWith(JSON_END)) {

@@ -389,6 +389,20 @@ class ArchiveTest extends BackupRig {
   }
 
   @Test
+  void anObjectThatIsBrieflyMissingAfterAnAcceptedLossIsNotGivenUp() throws IOException {
+    old = cluster.write("speed", 1);
+    backUp(400);
+    String key = store.keys(".rows").getFirst();
+    cluster.lose(old);
+    recent = cluster.write("speed", 1);
+    byte[] bytes = store.objects.remove(key);
+    assertFalse(backUp(400, false));
+    store.objects.put(key, bytes);
+    backUp(400);
+    assertEquals(Set.of(old, recent), restorable().keySet());
+  }
+
+  @Test
   void aNamesakeWithNoTagsStripsNone() throws IOException {
     cluster.declare("speed", "class:truck");
     recent = cluster.write("speed", 1);

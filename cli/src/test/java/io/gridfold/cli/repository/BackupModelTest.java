@@ -65,7 +65,7 @@ class BackupModelTest extends BackupRig {
 
   private final Set<Long> endedLives = new HashSet<>();
 
-  /** What a backup or a noted restore has seen in a dataset that the cluster still has. */
+  /** What a backup or a restore has seen in a dataset that the cluster still has. */
   private final Set<Reading> seen = new HashSet<>();
 
   /** Those of them whose dataset has since been deleted. */
@@ -204,9 +204,7 @@ class BackupModelTest extends BackupRig {
       live(reading);
       if (reading.timeMillis() >= ago(days)) {
         buried.remove(reading);
-        if (mayWrite) {
-          seen.add(reading);
-        }
+        seen.add(reading);
         if (!ends) {
           awaited.add(reading);
         }

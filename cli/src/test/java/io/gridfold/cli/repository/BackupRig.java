@@ -103,6 +103,15 @@ class BackupRig implements BackupRun.Operator {
         chosen.stream().map(one -> one.within(fromMillis, Long.MAX_VALUE)).toList();
     if (mayWrite) {
       new Repository(store).noteRestoreBegun(cluster.id, cluster.catalog(), noted);
+    } else {
+      int backup =
+          chosen.stream()
+              .flatMap(one -> one.objects().stream())
+              .mapToInt(one -> Repository.backupOf(one.key()))
+              .max()
+              .orElse(0);
+      cluster.origins.addAll(
+          Origins.of(cluster.catalog(), chosen, backup, fromMillis, Long.MAX_VALUE).values());
     }
     load(
         chosen,

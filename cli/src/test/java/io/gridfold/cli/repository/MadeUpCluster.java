@@ -6,6 +6,7 @@ import io.gridfold.api.Service;
 import io.gridfold.client.Refused;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.reading.Hours;
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tag;
 import io.gridfold.reading.Tags;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -42,6 +44,7 @@ final class MadeUpCluster {
     long life = UNIQUE.incrementAndGet();
     int id;
     long retentionMillis;
+    long lostAt;
     Tags tags = Tags.NONE;
 
     long horizonMillis() {
@@ -56,6 +59,7 @@ final class MadeUpCluster {
       copy.id = id;
       copy.retentionMillis = retentionMillis;
       copy.tags = tags;
+      copy.lostAt = lostAt;
       return copy;
     }
   }
@@ -63,6 +67,7 @@ final class MadeUpCluster {
   final String id;
   private final Map<String, Data> datasets = new TreeMap<>();
   private final Map<Long, Long> writers = new HashMap<>();
+  final List<String> origins = new ArrayList<>();
   private long cut;
   private int lastId;
 
@@ -95,6 +100,7 @@ final class MadeUpCluster {
     datasets.forEach((name, data) -> copy.datasets.put(name, data.copy()));
     copy.writers.putAll(writers);
     copy.cut = cut;
+    copy.origins.addAll(origins);
     copy.lastId = lastId;
     copy.start();
     return copy;
@@ -138,7 +144,9 @@ final class MadeUpCluster {
 
   /** As when its loss is accepted. */
   void lose(Reading reading) {
-    change(reading.dataset).readings.remove(reading);
+    Data data = change(reading.dataset);
+    data.readings.remove(reading);
+    data.lostAt = cut;
   }
 
   void delete(String name) {
@@ -194,10 +202,16 @@ final class MadeUpCluster {
     datasets.forEach((name, data) -> {
       infos.add(
           new Service.DatasetInfo(
-              name, data.retentionMillis, data.horizonMillis(), data.tags, data.fallen));
+              name,
+              data.retentionMillis,
+              data.horizonMillis(),
+              data.tags,
+              data.fallen,
+              Periods.NONE,
+              data.lostAt));
       ids.put(name, data.id);
     });
-    return new Service.Catalog(cut, infos, ids, writers);
+    return new Service.Catalog(cut, infos, ids, writers, origins);
   }
 
   /** Answers {@code /v1/backup}. It holds no cut but the newest. */

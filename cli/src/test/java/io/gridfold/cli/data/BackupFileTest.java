@@ -1,0 +1,105 @@
+package io.gridfold.cli.data;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.net.httpserver.HttpServer;
+import io.gridfold.api.Service;
+import io.gridfold.input.BackupWriter;
+import io.gridfold.reading.Periods;
+import io.gridfold.reading.Tags;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** A single file that a later backup replaces, from a made-up node. */
+class BackupFileTest {
+  @TempDir Path dir;
+  private Path file;
+  private volatile byte[] writtenMeanwhile;
+
+  @BeforeEach
+  void backUpAtCutTen() throws IOException {
+    file = Files.write(dir.resolve("nightly.backup"), stream(10, 0));
+  }
+
+  @Test
+  void oneFromBeforeAnAcceptedLossStays() throws IOException {
+    String said = assertThrows(IOException.class, () -> backUp(stream(20, 11))).getMessage();
+    assertTrue(said.contains("whose loss was accepted"), said);
+    assertArrayEquals(stream(10, 0), Files.readAllBytes(file));
+    Files.write(file, stream(11, 11));
+    backUp(stream(20, 11));
+    assertArrayEquals(stream(20, 11), Files.readAllBytes(file));
+  }
+
+  @Test
+  void oneThatAQuickerRunWroteStays() throws IOException {
+    writtenMeanwhile = stream(30, 0);
+    backUp(stream(20, 0));
+    try (var files = Files.list(dir)) {
+      List<Path> kept = files.filter(one -> !one.equals(file)).toList();
+      assertEquals(1, kept.size());
+      assertArrayEquals(stream(30, 0), Files.readAllBytes(kept.getFirst()));
+    }
+  }
+
+  @Test
+  void aRestoreLoadsOnlyTheOneThatItChecked() throws IOException {
+    var saved = new FileReadings(file, new RestoreChoice());
+    saved.plan(catalog -> new RestorePlan(catalog, Map.of(), false, true, 0));
+    backUp(stream(20, 0));
+    String said = assertThrows(IOException.class, () -> saved.load(null, null, null)).getMessage();
+    assertTrue(said.contains("was replaced"), said);
+  }
+
+  private static byte[] stream(long cut, long lostAt) {
+    var dataset =
+        new Service.DatasetInfo(
+            "speed", 0, 0, Tags.parse("class:car"), Map.of(), Periods.NONE, lostAt);
+    var writer =
+        new BackupWriter(
+            new Service.Catalog(cut, List.of(dataset), Map.of("speed", 1), Map.of(1L, 7L)));
+    var out = new ByteArrayOutputStream();
+    out.writeBytes(writer.start());
+    out.writeBytes(writer.end());
+    return out.toByteArray();
+  }
+
+  private void backUp(byte[] stream) throws IOException {
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          if (writtenMeanwhile != null) {
+            Files.write(file, writtenMeanwhile);
+            writtenMeanwhile = null;
+          }
+          exchange.sendResponseHeaders(200, stream.length);
+          try (var out = exchange.getResponseBody()) {
+            out.write(stream);
+          }
+        });
+    node.start();
+    try {
+      CommandLine.populateCommand(
+              new BackupCommand(),
+              file.toString(),
+              "--url=http://127.0.0.1:" + node.getAddress().getPort())
+          .call();
+    } finally {
+      node.stop(0);
+    }
+  }
+}

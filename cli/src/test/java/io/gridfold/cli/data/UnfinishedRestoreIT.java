@@ -1,0 +1,90 @@
+package io.gridfold.cli.data;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.cli.fixture.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a cluster knows of the restores into it. */
+class UnfinishedRestoreIT {
+  @TempDir Path dir;
+  private TestCluster cluster;
+  private Path repository;
+
+  @BeforeEach
+  void backUpThreeReadings() throws Exception {
+    cluster = TestCluster.start(dir.resolve("old"), 1);
+    repository = dir.resolve("repository");
+    cluster.write(
+        0,
+        "speed",
+        Samples.HEADER
+            + "a,2020-01-01T00:00:00Z,1,2,3\nb,2020-01-02T00:00:00Z,1,2,3\nc,"
+            + System.currentTimeMillis()
+            + ",1,2,3\n");
+    Gridfold.run("backup", "--to", repository, "--url", cluster.urls()).succeeded();
+  }
+
+  @Test
+  void onlyTheTimesThatItLacksAreRefusedUntilTheyAreLoadedOrGivenUp() throws Exception {
+    Path object;
+    try (var files = Files.walk(repository)) {
+      object =
+          files.filter(file -> file.toString().contains("2020-01/02T00")).findAny().orElseThrow();
+    }
+    Path away = Files.move(object, dir.resolve("away"));
+    for (String name : List.of("mended", "waived")) {
+      assertEquals(
+          1, Gridfold.run("restore", repository, "--as", name, "--url", cluster.urls()).status());
+      for (String query : List.of("aggregate", "readings", "grid?bbox=0,0,9,9")) {
+        var reply = cluster.get(0, "/v1/datasets/" + name + "/" + query);
+        assertEquals(503, reply.statusCode(), reply.body());
+        assertTrue(reply.body().contains("between 2020-01-02T00:00:00Z and"), reply.body());
+      }
+      for (String times : List.of("to=2020-01-02T00:00:00Z", "from=2020-01-03T00:00:00Z")) {
+        assertEquals(
+            1,
+            cluster
+                .json(0, "/v1/datasets/" + name + "/aggregate?" + times)
+                .at("/windows/0/count")
+                .asInt());
+      }
+    }
+    Files.move(away, object);
+    Gridfold.run(
+            "restore",
+            repository,
+            "--as=mended",
+            "--merge",
+            "--to=2020-01-03T00:00:00Z",
+            "--url",
+            cluster.urls())
+        .succeeded();
+    assertEquals(3, cluster.totals(0, "mended").get("count").asInt());
+    io.gridfold.client.Gridfold.at(List.of(cluster.url(0)))
+        .build()
+        .request("DELETE", "/v1/datasets/waived/restore", null);
+    assertEquals(2, cluster.totals(0, "waived").get("count").asInt());
+  }
+
+  @Test
+  void aDeletionCountsThoughTheRepositoryTookNoNote() throws Exception {
+    try (var next = TestCluster.start(dir.resolve("new"), 1)) {
+      Path obstacle = Files.createFile(repository.resolve("restores"));
+      Gridfold.run("restore", repository, "--url", next.urls()).succeeded();
+      Files.delete(obstacle);
+      Gridfold.run("delete", "speed", "--yes", "--url", next.urls()).succeeded();
+      next.write(0, "speed", Samples.csv(0, 1));
+      Gridfold.run("backup", "--to", repository, "--url", next.urls()).succeeded();
+      Gridfold.run("restore", repository, "--as=back", "--url", next.urls()).succeeded();
+      assertEquals(1, next.totals(0, "back").get("count").asInt());
+    }
+  }
+}
