@@ -1,12 +1,16 @@
 package io.gridfold.chaos.check;
 
 import io.gridfold.chaos.history.Call;
+import io.gridfold.chaos.history.Event.Delete;
 import io.gridfold.chaos.history.Event.Duty;
 import io.gridfold.chaos.history.Event.Read;
 import io.gridfold.chaos.history.Event.Request;
+import io.gridfold.chaos.history.Event.Retain;
 import io.gridfold.chaos.history.Event.Unsent;
 import io.gridfold.chaos.history.Event.Write;
 import io.gridfold.chaos.history.Promise;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -17,6 +21,9 @@ final class DutyCheck {
   static final long LIMIT_MICROS = 5_500_000;
 
   static final String FAILED_WRITES = "writes failed or were held back while they were owed";
+
+  static final String OUTDATED_WRITES =
+      "writes refused on a connection from before their dataset's deletion or longer retention";
 
   /** Failures that are closer together than this are not single ones. */
   private static final long APART_MICROS = 1_000_000;
@@ -49,7 +56,7 @@ final class DutyCheck {
       }
       case TAKE_WRITES -> {
         checkWritesGoOn(duty, requests, verdict);
-        checkFailuresEnd(duty, begun, unsent, verdict);
+        checkFailuresEnd(duty, withoutOutdated(begun, all, verdict), unsent, verdict);
       }
       case REFUSE_ALL -> checkRefused(Promise.CUT_OFF_NODES_REFUSE, duty, begun, verdict);
       case WAIT_TO_JOIN -> checkRefused(Promise.ONE_CLUSTER_ANSWERS, duty, begun, verdict);
@@ -83,6 +90,32 @@ final class DutyCheck {
           to - from <= LIMIT_MICROS,
           () -> "no write was acknowledged from " + from + " to " + to + " us, under " + duty);
     }
+  }
+
+  /** The API gives those a 503 in a sound cluster too, once on each connection. */
+  private static List<Request> withoutOutdated(
+      List<Request> some, List<Request> all, Verdict verdict) {
+    var reopenedMicros = new HashMap<String, Long>();
+    var shortestMs = new HashMap<String, Long>();
+    for (Request request : all) {
+      if (request instanceof Delete delete) {
+        reopenedMicros.putIfAbsent(delete.dataset(), delete.call().startMicros());
+      } else if (request instanceof Retain retain) {
+        long keptMs = retain.retentionMs() == 0 ? Long.MAX_VALUE : retain.retentionMs();
+        if (shortestMs.merge(retain.dataset(), keptMs, Math::min) < keptMs) {
+          reopenedMicros.putIfAbsent(retain.dataset(), retain.call().startMicros());
+        }
+      }
+    }
+    var rest = new ArrayList<>(some);
+    rest.removeIf(request ->
+        request instanceof Write write
+            && write.call().status() == 503
+            && write.call().error().contains("since this connection was last used")
+            && reopenedMicros.getOrDefault(write.batch().dataset(), Long.MAX_VALUE)
+                < write.call().endMicros());
+    verdict.count(OUTDATED_WRITES, some.size() - rest.size());
+    return rest;
   }
 
   /** A single write may fail, and so may those of a few seconds. */

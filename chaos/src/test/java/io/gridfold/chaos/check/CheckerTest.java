@@ -275,6 +275,26 @@ class CheckerTest {
     assertEquals(lawful ? Set.of() : Set.of(Promise.WRITES_GO_ON), story.broken());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "speed, 2, since this connection was last used, false",
+    "speed, 1, since this connection was last used, true",
+    "other, 2, since this connection was last used, true",
+    "speed, 2, no majority, true"
+  })
+  void onlyTheRefusalOfAnOldConnectionAfterALongerRetentionIsNoFailure(
+      String dataset, long days, String error, boolean broken) {
+    story.events.add(new Event.Retain(story.call(200, 2), dataset, 86_400_000));
+    story.events.add(new Event.Retain(story.call(200, 3), dataset, days * 86_400_000));
+    long fromMicros = story.micros;
+    for (int cut = 4; cut < 20; cut++) {
+      story.write(story.batch(5, false), story.call(503, 0, 500_000, error));
+      story.write(200, cut);
+    }
+    story.duty(Event.Owed.TAKE_WRITES, fromMicros);
+    assertEquals(broken, story.broken().contains(Promise.WRITES_GO_ON));
+  }
+
   @Test
   void everyFailedWriteIsCountedThoughSingleOnesAreLawful() {
     long from = story.micros;
