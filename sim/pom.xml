@@ -28,6 +28,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- Simulated time does not depend on how busy the machine is. -->
+          <forkCount>0.2C</forkCount>
           <systemPropertyVariables>
             <slf4j.provider>io.gridfold.sim.world.TraceLogs</slf4j.provider>
           </systemPropertyVariables>
