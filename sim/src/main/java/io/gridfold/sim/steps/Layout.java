@@ -22,7 +22,7 @@ enum Layout {
 
   /** Two tasks need a node outside the ledger, which on five machines is a sixth. */
   int nodesFor(Task task) {
-    return this == FIVE_MACHINES && (task == Task.DRAIN || task == Task.REPAIR) ? nodes + 1 : nodes;
+    return this == FIVE_MACHINES && task.isOfAnOutsider() ? nodes + 1 : nodes;
   }
 
   /** The zone of the machine named {@code m} and a number. */

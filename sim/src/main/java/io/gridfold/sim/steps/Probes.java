@@ -38,7 +38,7 @@ final class Probes {
   private boolean demanding = true;
   private boolean stopped;
 
-  /** Fills the cluster with enough readings for several tiles, and starts. */
+  /** Makes the dataset, and starts. */
   Probes(Rig rig, Predicate<Member> isSound) {
     this.rig = rig;
     this.isSound = isSound;

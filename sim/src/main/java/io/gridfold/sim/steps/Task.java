@@ -13,6 +13,10 @@ enum Task {
   /** After a ledger member is. */
   LEDGER_REPAIR;
 
+  boolean isOfAnOutsider() {
+    return this == DRAIN || this == REPAIR;
+  }
+
   boolean isRepair() {
     return this == REPAIR || this == LEDGER_REPAIR;
   }

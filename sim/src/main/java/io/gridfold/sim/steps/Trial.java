@@ -6,6 +6,8 @@ import static io.gridfold.env.Tuning.SECONDS;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Tile;
+import io.gridfold.sim.check.Batch;
+import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
@@ -81,10 +83,31 @@ final class Trial {
     spread = new Spread(world, this::isAtFault);
     steps = Steps.watch(cluster, this::onStep, spread);
     rig.health().await();
+    if (task.isOfAnOutsider()) {
+      // A cluster's first tile is mostly on the voters, and the next goes to the idlest nodes.
+      addTile();
+    }
     probes = new Probes(rig, member -> !isAtFault(member.host().id()) && isIn(member));
+    while (task.isOfAnOutsider() && tilesOf(fullest(rig.health().inLedger("none"))) == 0) {
+      addTile();
+    }
+  }
+
+  private void addTile() {
+    int datasets = steps.map().datasets().size();
+    if (datasets == 20) {
+      throw new IllegalStateException("no node outside the ledger gets a tile");
+    }
+    Batch batch =
+        rig.history()
+            .dataset("other" + datasets)
+            .newBatch(List.of(new Reading("car", world.nowMillis(), 1, 1, 1)));
+    rig.insist("a write", outcome -> rig.client().write(rig.anyNode(), batch, outcome));
+    world.runFor(SECONDS);
   }
 
   private Result run() {
+
     striker.rememberDisks();
     world.runFor(3 * SECONDS);
     rig.health().await();
@@ -120,6 +143,7 @@ final class Trial {
           case HAND_OVER, LEDGER_REPAIR -> fullest(rig.health().inLedger("member"));
           case HAND_OVER_BY_THE_LEADER -> rig.health().inLedger("leader").getFirst();
         };
+
     subject = chosen;
     if (task.isRepair()) {
       chosen.host().pause();
@@ -139,11 +163,11 @@ final class Trial {
   }
 
   private Member fullest(List<Member> members) {
-    return members.stream()
-        .max(
-            Comparator.comparingLong(member ->
-                steps.map().tiles().stream().filter(t -> t.isHeldBy(member.host().id())).count()))
-        .orElseThrow();
+    return members.stream().max(Comparator.comparingLong(this::tilesOf)).orElseThrow();
+  }
+
+  private long tilesOf(Member member) {
+    return steps.map().tiles().stream().filter(t -> t.isHeldBy(member.host().id())).count();
   }
 
   private Member join(String machine) {
