@@ -7,7 +7,7 @@ import time
 
 from harness.cluster import address
 from harness.histories import await_ready, grown, start, trial_copies, write
-from harness.trial import CONTROL, Verdict, require, run, until
+from harness.trial import CONTROL, Verdict, run, until
 
 
 def trial() -> Verdict:
@@ -23,12 +23,10 @@ def trial() -> Verdict:
     await_ready(a, c)
     time.sleep(3)
 
-    trial_a, trial_c = trial_copies(a, c)
+    trial_a, trial_b, trial_c = trial_copies(a, b, c)
     if not CONTROL:
         trial_a.host = former
-    trial_c.start()
-    trial_a.start()
-    require("the trial's ports", lambda: all(node.call("GET", "/healthz").status == 200 for node in (trial_a, trial_c)), 60)
+    start(trial_c, trial_b, trial_a)
     seen = until(lambda: [warning for warning in a.must("GET", "/v1/status").json()["warnings"] if "Two processes" in warning], 18)
     return bool(seen), f"the live cluster's warnings of two processes are {seen}"
 

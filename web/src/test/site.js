@@ -91,11 +91,11 @@ export function pageTest(name, steps) {
 export const shows = (page, selector, text) =>
   page.locator(selector, { hasText: text }).first().waitFor();
 
-/** @type {(dataset: string, rows: string, headers?: Record<string, string>) => Promise<void>} */
-export async function write(dataset, rows, headers = {}) {
+/** @type {(dataset: string, rows: string) => Promise<void>} */
+export async function write(dataset, rows) {
   const reply = await fetch(`${url}/v1/datasets/${dataset}/readings`, {
     method: "POST",
-    headers: { "Content-Type": "text/csv", ...headers },
+    headers: { "Content-Type": "text/csv" },
     body: HEADER + rows,
   });
   assert.equal(reply.status, 200, await reply.text());

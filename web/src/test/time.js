@@ -1,7 +1,9 @@
 // Ranges of time, and the chart.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { request } from "node:http";
 import { eventually } from "./nodes.js";
-import { BERLIN, pageTest, shows, town, url, write } from "./site.js";
+import { BERLIN, HEADER, pageTest, shows, town, url, write } from "./site.js";
 
 /**
  * Runs in the browser, and counts the columns of pixels that have both lines, and those of them
@@ -115,14 +117,18 @@ export function testTime() {
     await write("revised", `late,${old},50,10,20\n`);
     await pastShows(/average60maximum100last week90/);
     const seen = (await fetch(`${url}/v1/datasets`)).headers.get("Gridfold-Admin-Cut") ?? "";
-    const deleted = await fetch(`${url}/v1/datasets/revised`, {
+    await fetch(`${url}/v1/datasets/revised`, {
       method: "DELETE",
       headers: { "Gridfold-Admin-Cut": seen },
     });
-    // On a connection from before the deletion, only this header shows that it is no late write.
-    await write("revised", `a,${old},50,10,20\n`, {
-      "Gridfold-Admin-Cut": deleted.headers.get("Gridfold-Admin-Cut") ?? "",
-    });
+    // A plain write starts it again. One of fetch's kept connections would get a 503 first.
+    const again = request(`${url}/v1/datasets/revised/readings`, {
+      method: "POST",
+      headers: { "Content-Type": "text/csv" },
+      agent: false,
+    }).end(`${HEADER}a,${old},50,10,20\n`);
+    const [reply] = await once(again, "response");
+    assert.equal(reply.resume().statusCode, 200);
     await pastShows(/average20maximum20last week(?!90)/);
   });
 

@@ -86,6 +86,16 @@ class LoneLogTest {
     }
   }
 
+  /** Only the sound record after it then shows that the bad one is not torn. */
+  @Test
+  void soDoesOneWhoseReachEndsBeforeTheDamage() throws IOException {
+    write(SELF);
+    Path reach = folder.resolve("ledger/reach");
+    Files.write(reach, Arrays.copyOf(Files.readAllBytes(reach), 16));
+    flip(8 * (sound.length - lastRecordBytes) - 1);
+    assertThrows(DataLossException.class, () -> open(SELF));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"end", "start", "missing"})
   void aBadLastRecordStopsItIfItsReachIsDamagedToo(String harm) throws IOException {
