@@ -1,11 +1,12 @@
 # Long exports of one sensor, or one instant, broke off
 
-**Found by** an independent test of questions and by a record, in four ways.
+**Found by** an independent test of questions and by a record, in five ways.
 
 | script | trigger | in 0.5.0 |
 | --- | --- | --- |
 | `spill-breaks-a-sensors-export` | a slow export of a sensor with over 524,000 readings, beside a load | yes |
 | `sensors-export-breaks-with-its-replica` | the same, with a feeding replica killed | yes |
+| `sensors-exports-end-node` | twelve such exports held 200 MB of hashes, and ended a node of 512m in one run of six | yes |
 | `slow-exports-of-one-instant-break` | 14 slow exports of 900,000 rows at one point and instant | no |
 | `slow-sensor-exports-break-others` | 20 slow exports of one sensor kept all other exports out | no |
 

@@ -1,7 +1,7 @@
 package io.gridfold.api;
 
 /** Why a request got no answer. The message names the cause, for the client to read. */
-public final class Refusal extends RuntimeException {
+public sealed class Refusal extends RuntimeException {
   /** What the client may conclude. */
   public enum Reason {
     /** No such dataset or node. */
@@ -24,11 +24,20 @@ public final class Refusal extends RuntimeException {
     FAILED
   }
 
-  /** The request was read with other tags than its dataset has. Nothing was stored. */
-  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace.
-  public static final Refusal TAGS_CHANGED =
-      new Refusal(
-          Reason.UNAVAILABLE, "the dataset's tags have just changed; send the request again");
+  /** The request was read with other tags than its dataset has, and must be read again. */
+  public static final class TagsChanged extends Refusal {
+    /** The lowest cut that may have stored its rows, or {@link Long#MAX_VALUE} if none can. */
+    public final long earliestCut;
+
+    public TagsChanged() {
+      this(Long.MAX_VALUE);
+    }
+
+    public TagsChanged(long earliestCut) {
+      super(Reason.UNAVAILABLE, "the dataset's tags have just changed; send the request again");
+      this.earliestCut = earliestCut;
+    }
+  }
 
   private final Reason reason;
 

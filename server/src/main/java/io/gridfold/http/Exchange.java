@@ -380,7 +380,7 @@ final class Exchange {
   }
 
   private void fail(Throwable failure) {
-    HttpError error = HttpError.of(failure);
+    HttpError error = kept.errorFor(failure);
     if (replied) {
       breakOff();
       return;

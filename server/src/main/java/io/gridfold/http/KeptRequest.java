@@ -1,6 +1,7 @@
 package io.gridfold.http;
 
 import io.gridfold.api.Refusal;
+import io.gridfold.api.Service;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Objects;
@@ -14,6 +15,9 @@ final class KeptRequest {
   private final Exchange exchange;
   private @Nullable Runnable endpoint;
   private @Nullable Body body;
+
+  /** The lowest cut at which an earlier try may have stored its rows. */
+  private long earliestCut = Long.MAX_VALUE;
 
   KeptRequest(Exchange exchange) {
     this.exchange = exchange;
@@ -70,10 +74,29 @@ final class KeptRequest {
     body = null;
   }
 
+  /** Notes a failure, and says whether to serve the request anew. */
   boolean outlives(Throwable failure) {
-    return endpoint != null
-        && (body == null ? 0 : body.length()) == exchange.bodyBytes()
-        && HttpError.unwrap(failure).equals(Refusal.TAGS_CHANGED);
+    if (!(HttpError.unwrap(failure) instanceof Refusal.TagsChanged changed)) {
+      return false;
+    }
+    earliestCut = Math.min(earliestCut, changed.earliestCut);
+    return endpoint != null && (body == null ? 0 : body.length()) == exchange.bodyBytes();
+  }
+
+  boolean isInDoubt() {
+    return earliestCut != Long.MAX_VALUE;
+  }
+
+  /** Any 4xx says that nothing was stored. */
+  HttpError errorFor(Throwable failure) {
+    HttpError error = HttpError.of(failure);
+    return isInDoubt() && error.code.status < 500 ? HttpError.of(new Refusal.TagsChanged()) : error;
+  }
+
+  Service.Written settle(Service.Written last) {
+    long earliest = Math.min(earliestCut, last.earliestCut());
+    earliestCut = Long.MAX_VALUE;
+    return new Service.Written(last.cut(), earliest, last.expired());
   }
 
   void serveAnew() {

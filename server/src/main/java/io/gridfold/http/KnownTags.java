@@ -58,7 +58,7 @@ final class KnownTags {
   /** Call it once the node has reached a fresh cut. */
   void requireUnchanged() {
     if (haveChanged()) {
-      throw Refusal.TAGS_CHANGED;
+      throw new Refusal.TagsChanged();
     }
   }
 

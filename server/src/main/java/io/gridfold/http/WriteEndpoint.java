@@ -116,13 +116,16 @@ record WriteEndpoint(
         .datasets()
         .thenApply(all -> {
           if (!write.options().tags().equals(service.tags(write.dataset()))) {
-            throw Refusal.TAGS_CHANGED;
+            throw new Refusal.TagsChanged();
           }
           return new Service.Written(all.cut(), all.cut(), 0);
         });
   }
 
   private void store(Exchange exchange, WriteRequest write, Parsed parsed) {
+    if (parsed.rejected() > 0 && exchange.kept.isInDoubt()) {
+      throw new Refusal.TagsChanged();
+    }
     Rows rows = parsed.rows();
     CompletableFuture<Service.Written> stored =
         rows.size() == 0
@@ -134,7 +137,7 @@ record WriteEndpoint(
         written -> {
           meters.acceptedRows.accept(rows.size() - written.expired());
           meters.skippedRows.accept(parsed.rejected());
-          write.receipt().send(exchange, parsed, written);
+          write.receipt().send(exchange, parsed, exchange.kept.settle(written));
         });
   }
 }

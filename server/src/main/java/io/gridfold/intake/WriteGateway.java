@@ -224,12 +224,12 @@ public final class WriteGateway {
     write
         .done()
         .completeExceptionally(
-            write.mayBeAdded()
-                ? new Refusal(
-                    Reason.UNAVAILABLE, "an admin command ran during the write; send it again")
-                : commands.isOutdatedWrite(write.dataset(), write.sending())
-                    ? AdminCommands.outdated(write.sending())
-                    : Refusal.TAGS_CHANGED);
+            !commands.isOutdatedWrite(write.dataset(), write.sending())
+                ? new Refusal.TagsChanged(write.earliestCut())
+                : write.mayBeAdded()
+                    ? new Refusal(
+                        Reason.UNAVAILABLE, "an admin command ran during the write; send it again")
+                    : AdminCommands.outdated(write.sending()));
   }
 
   private void acknowledge(Batch batch, long cut, long earliestCut) {

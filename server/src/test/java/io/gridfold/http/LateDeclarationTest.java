@@ -34,6 +34,20 @@ class LateDeclarationTest {
     declareAmid(() -> write("entry=up")).refused(400, "entry");
   }
 
+  @Test
+  void oneThatMayHaveBeenStoredAlreadyNamesThatCut() throws InterruptedException {
+    node.service.doubtedCut = 1;
+    var reply = declareAmid(() -> write("entry=N"));
+    assertEquals(204, reply.status());
+    assertEquals("1", reply.headers().firstValue("Gridfold-Earliest-Cut").orElseThrow());
+  }
+
+  @Test
+  void andIsNeverSaidToHaveStoredNothing() throws InterruptedException {
+    node.service.doubtedCut = 1;
+    declareAmid(() -> write("entry=up")).refused(503, "tags have just changed");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"aggregate?", "grid?bbox=13,52,14,53&", "readings?"})
   void aQueryByAnOlderTagIsAnswered(String path) throws InterruptedException {

@@ -48,6 +48,7 @@ final class MemoryService implements Service {
   volatile List<String> obstacles = List.of("The ledger would have no majority of sound members.");
   volatile List<Home> homes = List.of();
   volatile int earlyCuts;
+  volatile long doubtedCut = Long.MAX_VALUE;
   volatile int expiredRows;
 
   record Reading(String sensor, long time, int lat, int lon, long value) {}
@@ -116,7 +117,7 @@ final class MemoryService implements Service {
   public CompletableFuture<Written> write(String dataset, Tags readWith, Rows rows) {
     return answer(() -> {
       if (!readWith.equals(tags(dataset))) {
-        throw Refusal.TAGS_CHANGED;
+        throw new Refusal.TagsChanged(doubtedCut);
       }
       Set<Reading> set = readings.computeIfAbsent(dataset, _ -> new LinkedHashSet<>());
       for (int i = 0; i < rows.size(); i++) {
