@@ -2,6 +2,8 @@
 
 In the control one of the feed's lines comes before it.
 """
+import time
+
 from harness.backups import command, lone
 from harness.cluster import Node
 from harness.trial import CONTROL, Verdict, new_folder, require, run
@@ -17,6 +19,11 @@ def write(node: Node, measurement: str, dataset: str = "x") -> int:
     return require("a lasting reply", attempt, 60)
 
 
+def checks_quantities(node: Node) -> bool:
+    fresh = f"probe-{time.monotonic_ns()}"
+    return 400 in [write(node, name, fresh) for name in "ab"]
+
+
 def trial() -> Verdict:
     file, old = new_folder() / "all.backup", lone(1)
     write(old, "cars")
@@ -24,7 +31,7 @@ def trial() -> Verdict:
     old.stop()
     new = lone(2)
     command(new, "restore", file)
-    require("the check of quantities", lambda: 400 in [write(new, name, "probe") for name in "ab"], 90)
+    require("the check of quantities", lambda: checks_quantities(new), 90)
     if CONTROL:
         write(new, "cars")
     stray, feed = write(new, "coolant"), write(new, "cars")

@@ -11,6 +11,8 @@ import io.gridfold.cli.fixture.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,6 +50,28 @@ class ParquetIT {
       assertEquals(-1, Files.mismatch(theirs, copy));
       assertRefused(
           "compressed already", Gridfold.run("export", url, "--dataset=first", "-o", day + ".gz"));
+    }
+  }
+
+  @Test
+  void anExportMayBeLargerThanItsCommandsHeap(@TempDir Path dir) throws Exception {
+    try (var cluster = TestCluster.start(dir.resolve("cluster"), 1)) {
+      for (int from = 0; from < 700_000; from += 20_000) {
+        cluster.write(
+            0,
+            "many",
+            IntStream.range(from, from + 20_000)
+                .mapToObj(n -> "x".repeat(48) + n + Samples.csvRow(n))
+                .collect(Collectors.joining("", Samples.HEADER, "")));
+      }
+      Path file = dir.resolve("many.parquet");
+      var export =
+          Gridfold.command("export", "--url=" + cluster.urls(), "--dataset=many", "-o", file);
+      export.environment().put("GRIDFOLD_JAVA_OPTS", "-Xmx80m");
+      Gridfold.run(export, "").succeeded();
+      try (var table = new ParquetInput(file)) {
+        assertEquals(700_000, table.rows());
+      }
     }
   }
 
