@@ -22,12 +22,3 @@ These leads come from reading, unless they say otherwise. None has a test.
 ## Backups
 
 - `FileReadings` opens its file again after the check. Of two runs of `backup FILE`, the older may replace the newer.
-
-## Clients and input
-
-- A long-running ingest whose readings all turn expired still commits them. A burst of bad records over 32 MiB ends one early.
-- Exports within Kafka records, and posted ones of 32 rows or fewer, are not checked for undeclared tags.
-- A new group stores up to nine readings before it notices a wrong `--tag` key, and a restart then only warns.
-- Two ingests that first start together with `auto.offset.reset=latest` each commit their own starts.
-- `export -o /dev/stdout >> all.csv` takes the output for a file, and would replace the earlier export in it.
-- `token revoke x.token` revokes `x`, even if a token is named `x.token`.

@@ -24,4 +24,4 @@
 
 ## Variants
 
-Of 197 variants of five tagged samples (CSV, NDJSON, JSON, GeoJSON and line protocol), 128 gave the clean result, 48 were refused with their cause, and 21 held a change that was made on purpose. None was misread.
+Of 197 variants of five tagged samples (CSV, NDJSON, JSON, GeoJSON and line protocol), 128 gave the clean result, 48 were refused with their cause, and 21 held a change that was made on purpose. None was misread. The outcomes were the same before and after these fixes.
