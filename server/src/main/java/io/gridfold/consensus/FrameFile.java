@@ -71,6 +71,10 @@ final class FrameFile {
   private CRC32C crc = new CRC32C();
 
   private long size;
+
+  /** The length of the file that this one was written over, or 0. */
+  private long roomBytes;
+
   private boolean whole;
   private @Nullable AtomicFile output;
   private @Nullable FileCheck check;
@@ -125,10 +129,28 @@ final class FrameFile {
     return expected == (int) found.getValue() ? length : 0;
   }
 
-  /** Atomically and durably replaces the file with one that holds this frame. */
+  /**
+   * Atomically and durably replaces the file with one that holds this frame. On a full disk it
+   * writes over the room that is kept beside the file, if there is any. The rest of that reads as a
+   * torn frame.
+   */
   void replace(StoredBody body) {
     close();
-    var file = new AtomicFile(disk, path);
+    try {
+      replace(new AtomicFile(disk, path), body);
+    } catch (DiskFullException full) {
+      long keptBytes;
+      try {
+        keptBytes = disk.size(path + AtomicFile.ROOM);
+      } catch (DamagedFileException _) {
+        throw full;
+      }
+      replace(AtomicFile.inRoom(disk, path), body);
+      roomBytes = keptBytes;
+    }
+  }
+
+  private void replace(AtomicFile file, StoredBody body) {
     var written = new CRC32C();
     try {
       write(file, body, written);
@@ -182,7 +204,7 @@ final class FrameFile {
    */
   void scrub() {
     if (size > 0) {
-      FileCheck.requireSize(disk, path, size);
+      FileCheck.requireSize(disk, path, Math.max(size, roomBytes));
       if (check == null || check.done()) {
         check = new FileCheck(disk, path, size, (int) crc.getValue());
       }
@@ -210,6 +232,7 @@ final class FrameFile {
   private void forget() {
     crc.reset();
     size = 0;
+    roomBytes = 0;
     check = null;
   }
 }

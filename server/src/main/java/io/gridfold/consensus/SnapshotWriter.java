@@ -55,7 +55,8 @@ final class SnapshotWriter {
             begun -> {
               loop.execute(() ->
                   loop.callBack(() -> {
-                    if (log.hasEntry(chunk.getIndex())) {
+                    // A full disk may still have room for entries, within the log.
+                    if (begun != null && log.hasEntry(chunk.getIndex())) {
                       log.compact(RaftModels.snapshot(chunk));
                       log.sync(begun);
                     }

@@ -1,5 +1,6 @@
 package io.gridfold.consensus;
 
+import io.gridfold.env.AtomicFile;
 import io.gridfold.env.Disk;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record StoredLog(
     byte @Nullable [] snapshot, List<byte[]> commands, boolean damaged, Group group) {
+  /** A file that the log is written over once the disk is full. */
+  public static final String ROOM = RaftLogFile.FOLDER + "/" + RaftLogFile.LOG + AtomicFile.ROOM;
+
   /** Whether the folder has none of a member's files. Blocks on the disk. */
   public static boolean isMissing(Disk disk) {
     return Collections.disjoint(

@@ -23,15 +23,16 @@ final class VoterChoice {
 
   /**
    * Voters that are not lost come first, then three machines, then no voter that is draining, then
-   * two machines, then no zone with a majority, then five voters, then disks with room, then zones.
-   * So a draining node keeps a vote that nobody else can take, and machines in zones of three, one
-   * and one get three voters.
+   * two machines, then no exhausted disk, then no zone with a majority, then five voters, then
+   * disks with room, then zones. So a draining node keeps a vote that nobody else can take, and
+   * machines in zones of three, one and one get three voters.
    */
   private final Comparator<List<NodeInfo>> byWorth =
       Comparator.comparingLong(VoterChoice::wholeness)
           .thenComparing(set -> span(set, NodeInfo::machine) >= FEW)
           .thenComparingLong(set -> -living(set).filter(NodeInfo::draining).count())
           .thenComparingLong(set -> Math.min(FEW, span(set, NodeInfo::machine)))
+          .thenComparingLong(set -> -living(set).filter(this::isExhausted).count())
           .thenComparing(VoterChoice::outlivesAnyZone)
           .thenComparingInt(List::size)
           .thenComparingLong(set -> living(set).filter(this::hasRoom).count())
@@ -127,6 +128,11 @@ final class VoterChoice {
     return !heartbeats.isFull(node.id());
   }
 
+  /** Whether another program has taken its reserve too, so that its log will soon be full. */
+  private boolean isExhausted(NodeInfo node) {
+    return heartbeats.freeBytes(node.id()) < context.tuning().reserveBytes() / 256;
+  }
+
   private boolean isWhole(NodeId node) {
     return context.map().isUp(node)
         && heartbeats.last(node) instanceof Heartbeat beat
@@ -152,8 +158,16 @@ final class VoterChoice {
   /** The voters that would stay beside one newcomer, who must all be up. */
   private List<List<NodeInfo>> waysToMakeRoom(List<NodeInfo> voters) {
     return (voters.size() < FEW ? Stream.of(voters) : withoutOne(voters))
-        .filter(VoterChoice::areUp)
+        .filter(
+            stayers -> stayers.stream().allMatch(voter -> voter.isUp() || isOnlyFull(voter.id())))
         .toList();
+  }
+
+  /** One of two full voters must stay while the other is replaced. */
+  private boolean isOnlyFull(NodeId voter) {
+    return context.map().isUp(voter)
+        && heartbeats.isFull(voter)
+        && !heartbeats.keepsCrashing(voter);
   }
 
   /** Three voters and the first of two newcomers, from the zone that has the fewest of them. */

@@ -1,6 +1,7 @@
 package io.gridfold.env;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * Replaces a file so that a power loss leaves all of the old one or all of the new one. The new
@@ -8,6 +9,9 @@ import java.nio.ByteBuffer;
  * the disk. One thread uses it at a time.
  */
 public final class AtomicFile implements AutoCloseable {
+  /** Ends the name of a file that only keeps room for the next version of another. */
+  public static final String ROOM = "-room";
+
   private final Disk disk;
   private final String path;
   private final String draft;
@@ -21,10 +25,61 @@ public final class AtomicFile implements AutoCloseable {
 
   /** The draft must be in the file's folder. */
   public AtomicFile(Disk disk, String path, String draft) {
+    this(disk, path, draft, disk.create(draft));
+  }
+
+  private AtomicFile(Disk disk, String path, String draft, Disk.Output output) {
     this.disk = disk;
     this.path = path;
     this.draft = draft;
-    output = disk.create(draft);
+    this.output = output;
+  }
+
+  /**
+   * Takes the {@link #ROOM} beside a file as the draft, and writes over it from its start. That
+   * needs no room on the disk until its end, and leaves the rest of its bytes as they are.
+   */
+  public static AtomicFile inRoom(Disk disk, String path) {
+    return new AtomicFile(disk, path, path + ROOM, new Overwriter(disk.edit(path + ROOM)));
+  }
+
+  /** The same with bytes that are all in hand, after which the file ends. */
+  static void writeInRoom(Disk disk, String path, byte[] bytes) {
+    try (Disk.Editor room = disk.edit(path + ROOM)) {
+      room.truncate(bytes.length);
+      room.sync();
+    }
+    try (var file = inRoom(disk, path)) {
+      file.append(ByteBuffer.wrap(bytes));
+      file.commit();
+    }
+  }
+
+  private static final class Overwriter implements Disk.Output {
+    private final Disk.Editor editor;
+    private long offset;
+
+    Overwriter(Disk.Editor editor) {
+      this.editor = editor;
+    }
+
+    @Override
+    public void append(ByteBuffer bytes) {
+      byte[] piece = new byte[bytes.remaining()];
+      bytes.get(piece);
+      editor.write(offset, List.of(piece));
+      offset += piece.length;
+    }
+
+    @Override
+    public void sync() {
+      editor.sync();
+    }
+
+    @Override
+    public void close() {
+      editor.close();
+    }
   }
 
   /** Replaces a file with bytes that are all in hand. */

@@ -14,11 +14,7 @@ public final class CheckedFile {
 
   /** The body, or null if there is no such file. Throws {@link DamagedFileException}. */
   public static byte @Nullable [] read(Disk disk, String path) {
-    int slash = path.lastIndexOf('/');
-    if (!disk.list(path.substring(0, Math.max(0, slash))).contains(path.substring(slash + 1))) {
-      return null;
-    }
-    return readExisting(disk, path);
+    return exists(disk, path) ? readExisting(disk, path) : null;
   }
 
   /** The body. Throws {@link DamagedFileException}, also if there is no such file. */
@@ -36,7 +32,18 @@ public final class CheckedFile {
     return write(body, file -> AtomicFile.write(disk, path, file));
   }
 
-  /** The same with no sync, so a power loss may leave the old file, a damaged one or none. */
+  /** The same in the {@link AtomicFile#ROOM} beside it, which that uses up. */
+  public static boolean writeInRoom(Disk disk, String path, byte[] body) {
+    return exists(disk, path + AtomicFile.ROOM)
+        && write(body, file -> AtomicFile.writeInRoom(disk, path, file));
+  }
+
+  public static boolean exists(Disk disk, String path) {
+    int slash = path.lastIndexOf('/');
+    return disk.list(path.substring(0, Math.max(0, slash))).contains(path.substring(slash + 1));
+  }
+
+  /** Writes with no sync, so a power loss may leave the old file, a damaged one or none. */
   public static boolean writeUnsynced(Disk disk, String path, byte[] body) {
     return write(
         body,

@@ -45,6 +45,9 @@ public interface Disk {
      */
     void write(long offset, List<byte[]> pieces);
 
+    /** Cuts the file off at a length, unless it is shorter. */
+    void truncate(long length);
+
     void sync();
 
     @Override

@@ -56,6 +56,7 @@ public record Start(
 
   /** Says whether there was room. Blocks on the disk. */
   static boolean write(Disk disk, List<Start> starts) {
-    return CheckedFile.write(disk, PATH, Stored.encode(new Newest(starts)));
+    byte[] body = Stored.encode(new Newest(starts));
+    return CheckedFile.write(disk, PATH, body) || CheckedFile.writeInRoom(disk, PATH, body);
   }
 }

@@ -27,12 +27,12 @@ public final class DiskReserve {
 
   public void start() {
     long periodNanos = Math.min(context.tuning().retileNanos() / 10, Tuning.SECONDS / 2);
-    boolean isMember = context.map().header().voters().current().contains(context.self());
+    var voters = context.map().header().voters().current();
     context
         .loop()
         .offload(
             context.env().io(),
-            () -> ballast.tend(isMember),
+            () -> ballast.tend(voters.contains(context.self()), voters.size() > 1),
             free -> {
               freeBytes = free;
               freeGauge.accept(free);

@@ -309,6 +309,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public void truncate(long length) {
+      writing(path, () -> file.truncate(length));
+    }
+
+    @Override
     public void write(long offset, List<byte[]> pieces) {
       ByteBuffer step =
           idleStep.getAndSet(null) instanceof ByteBuffer idle

@@ -201,16 +201,40 @@ class TwoFullDisksTest {
     assertTakesWrites(replicas.getLast());
   }
 
-  /** No vote can move, since that takes an entry on one of those disks. */
+  /**
+   * Moving a vote takes an entry on one of those disks. These zones give five machines three
+   * members.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void writesGoOnThoughTwoOfThreeMembersLoseEveryByteAtOnce(long seed) {
+    scene =
+        new Scene(Rig.start(new World(seed), SETTINGS, 5, 5, machine -> zoneOf("abcaa", machine)));
+    Member gateway = takeEveryByteOfTwoOfThreeMembers();
+    scene.write(gateway, scene.newReadings(1));
+    // That is more than the room that they had kept would hold.
+    scene.feed(gateway, 20 * SECONDS);
+    assertTakesWrites(gateway);
+  }
+
+  /** Only two machines have room, so writes are refused as beside any two full disks. */
   @Test
-  @ExpectedToFail("a write keeps failing")
-  void writesGoOnThoughTwoOfThreeMembersLoseEveryByteAtOnce() {
+  void onFourMachinesTheLedgerGoesOnAndNamesTheDisks() {
     scene = new Scene(1, SETTINGS, 4);
+    Member gateway = takeEveryByteOfTwoOfThreeMembers();
+    var refusals = new TreeSet<String>();
+    writeFor(20, refusals);
+    assertEquals(Set.of("OVERLOADED the disk of node"), refusals);
+    assertTrue(gateway.isReady());
+  }
+
+  private Member takeEveryByteOfTwoOfThreeMembers() {
     Member gateway = scene.rig.health().inLedger("leader").getFirst();
     scene.write(gateway, scene.newReadings(20));
+    assertEquals(2, scene.rig.health().inLedger("member").size());
     scene.rig.health().inLedger("member").forEach(node -> keepFull(node.host()));
     scene.feed(gateway, 5 * SECONDS);
-    scene.write(gateway, scene.newReadings(1));
+    return gateway;
   }
 
   private void keepFull(Host host) {

@@ -89,6 +89,12 @@ final class ProcessDisk implements Disk {
       put((int) offset + half, bytes.position(half));
     }
 
+    @Override
+    public void truncate(long length) {
+      stepWhileOpen(Step.DISK);
+      file.truncateAtSync((int) length);
+    }
+
     private void put(int offset, ByteBuffer bytes) {
       if (process.threads != null) {
         process.threads.spend(Cost.BYTE_WRITTEN, bytes.remaining());

@@ -19,6 +19,7 @@ final class SimFile {
   private byte[] bytes = new byte[0];
   private int dirtyFrom = Integer.MAX_VALUE;
   private int dirtyUntil;
+  private int cutOffAt = Integer.MAX_VALUE;
   private int syncs;
   private int length;
   private int syncedLength;
@@ -56,7 +57,13 @@ final class SimFile {
     return dirtyFrom < dirtyUntil ? read(dirtyFrom, dirtyUntil - dirtyFrom) : new byte[0];
   }
 
+  void truncateAtSync(int newLength) {
+    cutOffAt = newLength;
+  }
+
   void sync() {
+    length = Math.min(length, cutOffAt);
+    cutOffAt = Integer.MAX_VALUE;
     syncedLength = length;
     overwritten.clear();
     dirtyFrom = Integer.MAX_VALUE;
