@@ -5,6 +5,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.TileHold;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +28,17 @@ record Upgrade(LastHeartbeats heartbeats) implements Policy {
     return map.header().featureLevel() >= level
         ? List.of()
         : map.nodes().stream()
+            .filter(node -> !isWrittenOff(node, map))
             .map(NodeInfo::id)
             .filter(node ->
                 !(heartbeats.last(node) instanceof Heartbeat beat && beat.featureLevel() >= level))
             .toList();
+  }
+
+  /** A lost node stays in the map until its loss is accepted, and that needs the newest level. */
+  private static boolean isWrittenOff(NodeInfo node, ClusterMap map) {
+    return node.health() == NodeInfo.Health.GIVEN_UP
+        && (node.draining() || map.gaps().holds().stream().anyMatch(TileHold::lacksReadings));
   }
 
   @Override

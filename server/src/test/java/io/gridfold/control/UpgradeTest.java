@@ -9,9 +9,13 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Entry;
 import io.gridfold.ledger.Feature;
+import io.gridfold.ledger.Gaps;
 import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.TileHold;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two nodes of a cluster that an earlier release founded are upgraded in turn. */
 class UpgradeTest {
@@ -33,6 +37,20 @@ class UpgradeTest {
     assertEquals(List.of(B), Upgrade.below(Feature.LEVEL, map, leader.heartbeats));
     assertTrue(risesAfter(B, Feature.LEVEL));
     assertTrue(risesAfter(B, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGivenUpNodeHoldsItBackUnlessItIsDrainedOrReadingsAreLost(boolean drained) {
+    leader.commit(draft ->
+        draft.nodes.add(map.node(B).with(1, NodeInfo.Health.GIVEN_UP, NodeInfo.Drain.NONE)));
+    assertFalse(risesAfter(A, Feature.LEVEL));
+    var gone = new TileHold(1, 0, TileHold.Cause.GONE, 0, 0);
+    leader.commit(
+        drained
+            ? draft -> draft.nodes.add(map.node(B).with(NodeInfo.Drain.ON))
+            : draft -> draft.gaps = new Gaps(draft.cut, List.of(), List.of(gone), List.of()));
+    assertTrue(risesAfter(A, Feature.LEVEL));
   }
 
   @Test
