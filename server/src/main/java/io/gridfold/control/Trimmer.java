@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Trimmer implements Policy {
   /** A tile with one copy may fill this much of the buffer. The rest is for the others. */
-  private static final double THIN_FILL = 0.75;
+  static final double THIN_FILL = 0.75;
 
   private static final long NOT_HELD_TWICE = -1;
 
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final Agenda agenda;
+  private final ThirdCopies thirdCopies;
   private final LongConsumer trimsCounter;
   private long trimmedAtNanos;
 
@@ -35,6 +36,7 @@ final class Trimmer implements Policy {
     this.context = context;
     this.heartbeats = heartbeats;
     agenda = new Agenda(context, heartbeats);
+    thirdCopies = new ThirdCopies(context);
     trimmedAtNanos = context.nowNanos();
     trimsCounter =
         context.counter(
@@ -72,6 +74,9 @@ final class Trimmer implements Policy {
     long through = retained.getLast().number();
     for (Tile tile : touched) {
       through = Math.min(through, safeThrough(tile, patient));
+    }
+    if (!roomy && disks.isEmpty()) {
+      through = thirdCopies.allow(through, savedByAll(touched));
     }
     if (through >= retained.getFirst().number()) {
       draft.trim = through;
@@ -142,9 +147,7 @@ final class Trimmer implements Policy {
   private long safeThrough(Tile tile, boolean patient) {
     long through = Long.MAX_VALUE;
     for (NodeId node : patient ? tile.holders() : List.<NodeId>of()) {
-      if (context.map().node(node) instanceof NodeInfo info
-          && info.health() != NodeInfo.Health.GIVEN_UP
-          && !isFullAndLacking(node)) {
+      if (!isGivenUp(node) && !isFullAndLacking(node)) {
         through = Math.min(through, durableThrough(node, tile));
       }
     }
@@ -164,6 +167,25 @@ final class Trimmer implements Policy {
       }
     }
     return NOT_HELD_TWICE;
+  }
+
+  /** How far every replica has saved that has room and still has its copy. */
+  private long savedByAll(List<Tile> tiles) {
+    return tiles.stream()
+        .filter(tile -> !tile.isPlanned())
+        .flatMapToLong(tile ->
+            tile.replicas().stream()
+                .filter(node ->
+                    !isGivenUp(node) && !heartbeats.isFull(node) && !heartbeats.lacks(node, tile))
+                .mapToLong(node -> durableThrough(node, tile)))
+        .filter(cut -> cut >= context.view().trim())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private boolean isGivenUp(NodeId node) {
+    return !(context.map().node(node) instanceof NodeInfo info)
+        || info.health() == NodeInfo.Health.GIVEN_UP;
   }
 
   /** Such a node needs a copy, which it cannot take until room is made. */

@@ -40,7 +40,6 @@ class ThinCopiesTest {
           .with("giveUpNanos", NEVER);
 
   @Test
-  @ExpectedToFail("is synced only on")
   void aHalfFullBufferIsTrimmedOnlyOnceAllThreeReplicasHaveTheRows() {
     var scene = new Scene(1, SMALL_BUFFER, 3);
     Member fed = scene.rig.health().inLedger("leader").getFirst();

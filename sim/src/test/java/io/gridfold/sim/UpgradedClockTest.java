@@ -67,15 +67,7 @@ final class UpgradedClockTest {
         new Change.Header(1, voters, new Change.NextIds(1, 1, 1), 0, 0, 0, "", level, Gaps.NONE);
     var founding =
         new Change(
-            1,
-            header,
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of(),
+            1, header, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
             List.of());
     feed.onEntries(
         SELF, new Entries(1, 1, List.of(Entry.next(context, List.of(), founding).encode())));
