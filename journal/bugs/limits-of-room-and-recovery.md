@@ -1,6 +1,6 @@
 # Five known limits of room and recovery
 
-A review of the known limits went through these again. No fix was built for any.
+A review of the known limits went through these again. No fix was built for any then. The three open ones have since been fixed: [may-stop](may-stop-allows-two-at-once.md), [full disks](two-members-lose-every-byte.md) and [set-aside files](set-aside-files-leave-no-room.md).
 
 | limit | finding | test |
 | --- | --- | --- |

@@ -7,6 +7,6 @@ Seed -8087080 was [a repair that was called off again and again](late-repair-is-
 In seed 8081002, cut 30 of one tile was synced on only two machines at cut 31. The clone in that seed played no part. The buffer held 8,598 of its 16,384 bytes, and past half the leader trims once two replicas have saved a tile.
 The status said so at once, and the third copy was whole 1.4 s later. The check waits for the trim, but not for a clean status after it.
 
-**Not fixed.** Waiting for every replica would let one slow machine stop all writes. A check that waits again passes, but is less strict, so it is unchanged.
+**Not fixed** until [0.5.1](hurried-trim-leaves-two-copies.md). Waiting for every replica would let one slow machine stop all writes. A check that waits again passes, but is less strict, so it is unchanged.
 
 **Test.** `ThinCopiesTest.aHalfFullBufferIsTrimmedOnlyOnceAllThreeReplicasHaveTheRows`, which is expected to fail. It stages the case with one slower disk. The seed itself passes since the timing of elections changed, which proves no fix.
