@@ -124,6 +124,10 @@ final class RepositoryReadings implements SavedReadings {
             .filter(one -> !one.deleted() && one.name().equals(series.name()))
             .map(Series::id)
             .collect(Collectors.joining(","));
+    String cause =
+        series.objects().stream().anyMatch(one -> one.fate() == HourObject.Fate.LIVING)
+            ? "a deletion or a retention has dropped"
+            : "was deleted";
     String fate =
         !choice.copiesOne()
             ? "They are left out. --series " + series.id() + " restores them."
@@ -131,8 +135,8 @@ final class RepositoryReadings implements SavedReadings {
                 ? "The copy gets them."
                 : "The copy gets them too, unless you give --series " + others + ".";
     Progress.say(
-        "The backup has up to %s of a dataset %s that was deleted. %s"
-            .formatted(Progress.count(series.mostRows(), "reading"), series.name(), fate));
+        "The backup has up to %s of a dataset %s that %s. %s"
+            .formatted(Progress.count(series.mostRows(), "reading"), series.name(), cause, fate));
   }
 
   private void sayIfJoined(String name) {
@@ -250,12 +254,7 @@ final class RepositoryReadings implements SavedReadings {
       Progress.say(
           "The cluster keeps this restore's note, since the repository does not: "
               + e.getMessage());
-      Origins.of(
-              catalog,
-              some,
-              manifest.number(),
-              choice.times().fromMillis(),
-              choice.times().toMillis())
+      Origins.of(catalog, some, manifest, choice.times().fromMillis(), choice.times().toMillis())
           .forEach((name, text) ->
               RestoreCommand.persist(() ->
                   cluster.request(

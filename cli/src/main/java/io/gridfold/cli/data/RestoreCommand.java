@@ -187,11 +187,25 @@ public final class RestoreCommand implements Callable<Integer> {
   private static void create(
       Gridfold client, String dataset, Retention retention, @Nullable Tags tags) {
     String query = retention.isForever() ? "" : "?retention=" + retention.millis() + "ms";
-    persist(() ->
-        tags == null
-            ? client.request("PUT", Query.of(dataset).datasetPath() + query, null)
-            : client.request(
-                "PUT", Query.of(dataset).path("tags") + query, TagsJson.write(tags).toString()));
+    Supplier<?> untagged =
+        () -> client.request("PUT", Query.of(dataset).datasetPath() + query, null);
+    if (tags == null) {
+      persist(untagged);
+      return;
+    }
+    try {
+      persist(() ->
+          client.request(
+              "PUT", Query.of(dataset).path("tags") + query, TagsJson.write(tags).toString()));
+    } catch (GridfoldException e) {
+      if (e.status() != 400) {
+        throw e;
+      }
+      // A node of 0.5.0 takes no retention with a declaration, and going back to it takes a
+      // restore.
+      persist(untagged);
+      persist(() -> DeclaredTags.add(client, dataset, tags));
+    }
   }
 
   /** Setting a retention now could drop the readings of a feed that made the dataset first. */

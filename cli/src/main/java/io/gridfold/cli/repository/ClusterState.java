@@ -27,10 +27,15 @@ final class ClusterState {
 
   /** Of the readings that a dataset had just after a fall, it has dropped those before this. */
   static long droppedBefore(Service.DatasetInfo dataset, int fall) {
+    return Math.max(dataset.horizonMillis(), fallenSince(dataset, fall));
+  }
+
+  /** The highest horizon that has fallen after a fall, or 0. */
+  static long fallenSince(Service.DatasetInfo dataset, int fall) {
     return dataset.fallenHorizons().entrySet().stream()
         .filter(later -> later.getKey() > fall)
         .map(Map.Entry::getValue)
-        .reduce(dataset.horizonMillis(), Math::max);
+        .reduce(0L, Math::max);
   }
 
   int idOf(Service.DatasetInfo dataset) {
@@ -38,7 +43,7 @@ final class ClusterState {
   }
 
   Sighting sight(Service.DatasetInfo dataset) {
-    return new Sighting(cluster, moment, idOf(dataset), lastFall(dataset));
+    return new Sighting(cluster, moment, idOf(dataset), lastFall(dataset), dataset.horizonMillis());
   }
 
   /** Whether it is of this history, which then knows whether the dataset has been deleted. */

@@ -27,7 +27,7 @@ record FirstFormat(
       int lastFall,
       List<OldObject> objects) {
     Sighting source() {
-      return new Sighting(cluster, savedAt, id, lastFall);
+      return new Sighting(cluster, savedAt, id, lastFall, 0);
     }
   }
 
@@ -51,7 +51,7 @@ record FirstFormat(
           .map(Integer::parseInt)
           .filter(id -> !source.cluster().equals(cluster) || source.id() <= id)
           .filter(_ -> series.id().startsWith(MARK))
-          .map(id -> new Sighting(cluster, at, id, 0));
+          .map(id -> new Sighting(cluster, at, id, 0, 0));
     }
   }
 
@@ -90,6 +90,7 @@ record FirstFormat(
                           one.bytes,
                           one.rows,
                           one.fromMillis,
+                          0,
                           (one.hour + 1) * Hours.HOUR_MILLIS,
                           0,
                           old.lastFall,

@@ -8,6 +8,8 @@ import java.time.Instant;
  *
  * @param hour its number, from 1970 on
  * @param fromMillis its earlier readings are no longer kept; 0 while all are
+ * @param asideMillis its earlier readings are set aside, since a related dataset has dropped those
+ *     times; or 0
  * @param untilMillis all its readings are earlier
  * @param cut it was fetched at this cut or a later one
  * @param lastFall the number of the last fall of its dataset's horizon before it was fetched
@@ -18,6 +20,7 @@ public record HourObject(
     long bytes,
     long rows,
     long fromMillis,
+    long asideMillis,
     long untilMillis,
     long cut,
     int lastFall,
@@ -40,7 +43,7 @@ public record HourObject(
   }
 
   boolean isLiving() {
-    return fate == Fate.LIVING;
+    return fate == Fate.LIVING && asideMillis < untilMillis;
   }
 
   boolean isWithin(long leastMillis, long endMillis) {
@@ -50,11 +53,20 @@ public record HourObject(
   HourObject keptFrom(long millis) {
     return millis <= keptFromMillis()
         ? this
-        : new HourObject(key, hour, bytes, rows, millis, untilMillis, cut, lastFall, fate);
+        : new HourObject(
+            key, hour, bytes, rows, millis, asideMillis, untilMillis, cut, lastFall, fate);
+  }
+
+  HourObject asideBefore(long millis) {
+    return millis <= Math.max(keptFromMillis(), asideMillis)
+        ? this
+        : new HourObject(
+            key, hour, bytes, rows, fromMillis, millis, untilMillis, cut, lastFall, fate);
   }
 
   HourObject with(Fate newFate) {
-    return new HourObject(key, hour, bytes, rows, fromMillis, untilMillis, cut, lastFall, newFate);
+    return new HourObject(
+        key, hour, bytes, rows, fromMillis, asideMillis, untilMillis, cut, lastFall, newFate);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.gridfold.cli.repository;
 
 import io.gridfold.api.Service;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -48,15 +49,33 @@ record Keeping(long keepMillis, Set<String> purged, long nowMillis) {
             // It is a lost cluster's, and may be yet to be restored.
             return 0;
           }
-          int fall = Math.max(isSource ? object.lastFall() : 0, restores.lastFall(object));
+          int fall =
+              Math.max(
+                  isSource ? object.lastFall() : 0,
+                  restores.asked(object).map(Sighting::lastFall).orElse(0));
           long droppedMillis =
               isOwn || restores.loaded(object).isPresent()
                   ? ClusterState.droppedBefore(dataset, fall)
                   : Math.min(ownHorizon(series, timeMillis), dataset.horizonMillis());
           return Math.min(droppedMillis, uncoveredBefore(Math.max(timeMillis, droppedMillis)));
         };
+    Optional<Sighting> firstTie =
+        series.kin().stream().filter(one -> !isOwn && state.find(one) != null).min(Sighting.ORDER);
+    // What its kin may have had and dropped must not come back once that horizon has fallen.
+    ToLongFunction<HourObject> asideMillis =
+        object ->
+            dataset != null
+                    && firstTie.map(restores.asked(object)::orElse).orElse(null)
+                        instanceof Sighting tie
+                    && tie.horizonMillis() < object.untilMillis()
+                ? Math.min(
+                    ClusterState.fallenSince(dataset, tie.lastFall()),
+                    uncoveredBefore(
+                        Math.max(timeMillis, ClusterState.fallenSince(dataset, tie.lastFall()))))
+                : 0;
     return series.with(
         series.objects().stream()
+            .map(object -> object.asideBefore(asideMillis.applyAsLong(object)))
             .map(object ->
                 object.keptFrom(
                     switch (object.fate()) {

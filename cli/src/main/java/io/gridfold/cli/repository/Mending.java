@@ -40,7 +40,8 @@ record Mending(Map<String, DamagedObjectException> damage, Consumer<String> note
                 state.cluster,
                 new Moment(object.cut(), state.catalog.writerOf(object.cut())),
                 series.source().id(),
-                object.lastFall()))
+                object.lastFall(),
+                0))
         : restores.of(series).living(state).loaded(object);
   }
 

@@ -69,7 +69,7 @@ final class ObjectWriter implements Closeable {
     Tasks.resultOf(appending);
     upload().finish(piece.toByteArray());
     return new HourObject(
-        key, hour, bytes, rows, 0, untilMillis, cut, lastFall, HourObject.Fate.LIVING);
+        key, hour, bytes, rows, 0, 0, untilMillis, cut, lastFall, HourObject.Fate.LIVING);
   }
 
   private ObjectStore.Upload upload() throws IOException {

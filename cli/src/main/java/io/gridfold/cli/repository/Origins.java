@@ -13,11 +13,11 @@ import java.util.stream.Stream;
 
 /**
  * The short form of a restore's first note, which a cluster keeps if the repository cannot be
- * written. Its words are the target's cut, writer, id and last fall; the backup's number; the
- * chosen times; and the series' ids.
+ * written. Its words are the target's cut, writer, id, last fall and horizon; the backup's number;
+ * whether it left deleted objects out; the chosen times; and the series' ids.
  */
 public final class Origins {
-  private static final int NUMBERS = 7;
+  private static final int NUMBERS = 9;
 
   /** So many fit in the text that a cluster takes. The others are reached through their family. */
   private static final int MOST_SERIES = 20;
@@ -28,7 +28,11 @@ public final class Origins {
 
   /** The notes for a restore of some series of a backup, by their datasets' names. */
   public static Map<String, String> of(
-      Service.Catalog catalog, List<Series> chosen, int backup, long fromMillis, long untilMillis) {
+      Service.Catalog catalog,
+      List<Series> chosen,
+      Manifest backup,
+      long fromMillis,
+      long untilMillis) {
     var state = new ClusterState("", catalog);
     var notes = new TreeMap<String, String>();
     chosen.stream()
@@ -41,7 +45,9 @@ public final class Origins {
                   target.at().writer(),
                   target.id(),
                   target.lastFall(),
-                  backup,
+                  target.horizonMillis(),
+                  backup.number(),
+                  backup.series().containsAll(some) ? 0 : 1,
                   fromMillis,
                   untilMillis);
           notes.put(
@@ -69,8 +75,11 @@ public final class Origins {
             .mapToLong(word -> Long.parseUnsignedLong(word, 16))
             .iterator();
     var at = new Moment(numbers.nextLong(), numbers.nextLong());
-    var target = new Sighting(cluster, at, (int) numbers.nextLong(), (int) numbers.nextLong());
+    var target =
+        new Sighting(
+            cluster, at, (int) numbers.nextLong(), (int) numbers.nextLong(), numbers.nextLong());
     int backup = (int) numbers.nextLong();
+    boolean onlyLiving = numbers.nextLong() == 1;
     long fromMillis = numbers.nextLong();
     long untilMillis = numbers.nextLong();
     List<Series> chosen =
@@ -78,7 +87,9 @@ public final class Origins {
             .filter(one -> words.subList(NUMBERS, words.size()).contains(one.id()))
             .map(one ->
                 one.within(fromMillis, untilMillis)
-                    .only(object -> Repository.backupOf(object.key()) <= backup))
+                    .only(object ->
+                        Repository.backupOf(object.key()) <= backup
+                            && (!onlyLiving || object.isLiving())))
             .toList();
     return Restore.of(target, chosen, false, backup);
   }

@@ -1,6 +1,5 @@
 package io.gridfold.cli.repository;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -26,6 +25,9 @@ record Restores(List<Restore> all) {
           chosen.stream().map(Series::id).collect(Collectors.toSet()),
           chosen.stream()
               .flatMap(one -> one.objects().stream())
+
+              // A plain restore does not load what is set aside.
+              .filter(object -> !loaded || object.asideMillis() == 0)
               .map(HourObject::key)
               .collect(Collectors.toSet()),
           loaded,
@@ -54,23 +56,19 @@ record Restores(List<Restore> all) {
     return new Restores(all.stream().filter(one -> state.find(one.target) != null).toList());
   }
 
-  boolean chose(HourObject object) {
-    return all.stream().anyMatch(one -> one.keys.contains(object.key()));
-  }
-
   /** The last moment at which a dataset is proven to have had all of an object's readings. */
   Optional<Sighting> loaded(HourObject object) {
     return all.stream()
         .filter(one -> one.loaded && one.keys.contains(object.key()))
         .map(Restore::target)
-        .max(Comparator.comparingLong(target -> target.at().cut()));
+        .max(Sighting.ORDER);
   }
 
-  /** The last fall of a horizon before an object was asked for again, or 0. */
-  int lastFall(HourObject object) {
+  /** The last moment at which an object was asked for. */
+  Optional<Sighting> asked(HourObject object) {
     return all.stream()
         .filter(one -> one.keys.contains(object.key()))
-        .mapToInt(one -> one.target.lastFall())
-        .reduce(0, Math::max);
+        .map(Restore::target)
+        .max(Sighting.ORDER);
   }
 }

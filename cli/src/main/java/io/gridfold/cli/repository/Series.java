@@ -90,7 +90,14 @@ public record Series(
 
   /** What a plain restore loads of it, if anything. */
   public Stream<Series> livingPart() {
-    return deleted ? Stream.empty() : Stream.of(only(HourObject::isLiving));
+    return deleted
+        ? Stream.empty()
+        : Stream.of(
+            with(
+                objects.stream()
+                    .filter(HourObject::isLiving)
+                    .map(object -> object.keptFrom(object.asideMillis()))
+                    .toList()));
   }
 
   /** What a plain restore leaves out, if anything. */
@@ -117,7 +124,7 @@ public record Series(
     List<HourObject> judged =
         objects.stream()
             .map(object -> {
-              if (lives || living.chose(object)) {
+              if (lives || living.asked(object).isPresent()) {
                 return object.with(Fate.LIVING);
               }
               if (knowsSource || restores.loaded(object).isPresent()) {

@@ -251,6 +251,8 @@ class ArchiveTest extends BackupRig {
     backUp(0);
     restore("speed", true);
     backUp(0);
+    cluster.retain("speed", 0);
+    backUp(0);
     assertEquals(Set.of(old), restorable().keySet());
   }
 
@@ -262,7 +264,7 @@ class ArchiveTest extends BackupRig {
     recent = cluster.write("speed", 1);
     backUp(0);
     cluster = new MadeUpCluster();
-    restore(earlier.series(), 0, true, true);
+    restore(earlier, earlier.series(), 0, true, true);
     cluster.delete("speed");
     backUp(0);
     assertEquals(Set.of(recent), kept());
@@ -276,7 +278,7 @@ class ArchiveTest extends BackupRig {
     cluster.write("speed", 1);
     backUp(400);
     cluster.delete("speed");
-    restore(earlier.series(), 0, true, true);
+    restore(earlier, earlier.series(), 0, true, true);
     backUp(400);
     assertEquals(Set.of(old), restorable().keySet());
   }
@@ -290,7 +292,7 @@ class ArchiveTest extends BackupRig {
     backUp(400);
     restore("speed", true);
     cluster.delete("speed");
-    restore(List.of(newest().series().getLast()), 0, true, true);
+    restore(newest(), List.of(newest().series().getLast()), 0, true, true);
     backUp(400);
     assertEquals(Set.of(recent), restorable().keySet());
   }
@@ -400,6 +402,21 @@ class ArchiveTest extends BackupRig {
     store.objects.put(key, bytes);
     backUp(400);
     assertEquals(Set.of(old, recent), restorable().keySet());
+  }
+
+  @Test
+  void aLongerRetentionRevivesNothingOfAnUnprovenRestoreAndLosesNothing() throws IOException {
+    old = cluster.write("speed", 20);
+    recent = cluster.write("speed", 1);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    restore("speed", false);
+    cluster.retain("speed", 7);
+    backUp(0);
+    cluster.retain("speed", 30);
+    backUp(0);
+    assertEquals(Set.of(recent), restorable().keySet());
+    assertEquals(Set.of(old, recent), kept());
   }
 
   @Test

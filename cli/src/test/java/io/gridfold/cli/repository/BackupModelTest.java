@@ -63,6 +63,12 @@ class BackupModelTest extends BackupRig {
   /** For each restore, the lives that it was of and the one that it was into. */
   private final List<Set<Long>> ties = new ArrayList<>();
 
+  /** The highest horizon of each life. */
+  private final Map<Long, Long> horizons = new HashMap<>();
+
+  /** What a retention has taken from this history, after a backup or a restore had seen it. */
+  private final Set<Reading> expired = new HashSet<>();
+
   private final Set<Long> endedLives = new HashSet<>();
 
   /** What a backup or a restore has seen in a dataset that the cluster still has. */
@@ -138,7 +144,15 @@ class BackupModelTest extends BackupRig {
   }
 
   private void retain(String name, int days) {
+    Set<Reading> before = cluster.readings().keySet();
     cluster.retain(name, days);
+    if (days > 0) {
+      horizons.merge(cluster.lifeOf(name), ago(days), Math::max);
+      before.stream()
+          .filter(one ->
+              seen.contains(one) && one.dataset().equals(name) && one.timeMillis() < ago(days))
+          .forEach(expired::add);
+    }
     giveUp(one -> one.dataset().equals(name) && days > 0 && one.timeMillis() < ago(days));
   }
 
@@ -197,13 +211,14 @@ class BackupModelTest extends BackupRig {
     steps.add(
         "restore %s, %d back, series %d, %d days, may write %s, ends %s"
             .formatted(name, back, only, days, mayWrite, ends));
-    restore(chosen, ago(days), mayWrite, ends);
+    restore(backup, chosen, ago(days), mayWrite, ends);
     chosen.forEach(
         one -> ties.add(Set.copyOf(List.of(savedLives.get(one.id()), cluster.lifeOf(name)))));
     for (Reading reading : copy.readings().keySet()) {
       live(reading);
       if (reading.timeMillis() >= ago(days)) {
         buried.remove(reading);
+        expired.remove(reading);
         seen.add(reading);
         if (!ends) {
           awaited.add(reading);
@@ -222,6 +237,7 @@ class BackupModelTest extends BackupRig {
     givenUp.addAll(dropped);
     hasOneHistory = false;
     seen.clear();
+    expired.clear();
     // Older folders may undo a deletion.
     buried.retainAll(older < 0 ? savedAsBuried : Set.of());
   }
@@ -284,10 +300,7 @@ class BackupModelTest extends BackupRig {
     Map<Reading, Set<String>> restored = restorable();
     Set<Reading> nowKept = kept();
     Predicate<Reading> covered =
-        purged
-            .negate()
-            .and(one ->
-                !givenUp.contains(one) || (keepDays > 0 && one.timeMillis() >= ago(keepDays)));
+        purged.negate().and(one -> !givenUp.contains(one) || isInKeep(one));
     Map<Reading, Set<String>> due = withRegainedTags(held);
     assertNone(
         held.keySet(),
@@ -299,13 +312,26 @@ class BackupModelTest extends BackupRig {
         "a reading goes only if it was given up, and the keep does not cover it");
     assertNone(
         restorable,
-        covered.and(
-            one -> !restored.containsKey(one) && Collections.disjoint(kinOf(one), endedLives)),
-        "only the deletion of its own dataset takes a reading out of a plain restore");
+        covered.and(one ->
+            !restored.containsKey(one)
+                && kinOf(one).stream()
+                    .noneMatch(life ->
+                        endedLives.contains(life)
+                            || (!isInKeep(one)
+                                && one.timeMillis() < horizons.getOrDefault(life, 0L)))),
+        "only the deletion or retention of its own dataset takes a reading out of a plain restore");
     assertNone(
         buried,
         one -> restored.containsKey(one) && !sentAgain.contains(one),
         "a plain restore revives no deleted dataset");
+    assertNone(
+        expired,
+        one ->
+            restored.containsKey(one)
+                && !isInKeep(one)
+                && cluster.wouldKeep(one)
+                && !sentAgain.contains(one),
+        "a longer retention revives nothing");
     if (hasOneHistory && keepDays == 0) {
       assertNone(
           nowKept,
@@ -348,6 +374,10 @@ class BackupModelTest extends BackupRig {
           .forEach(kin::addAll);
     }
     return kin;
+  }
+
+  private boolean isInKeep(Reading reading) {
+    return keepDays > 0 && reading.timeMillis() >= ago(keepDays);
   }
 
   private void assertNone(Set<Reading> all, Predicate<Reading> breaks, String promise) {

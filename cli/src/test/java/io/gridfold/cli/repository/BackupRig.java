@@ -81,6 +81,7 @@ class BackupRig implements BackupRun.Operator {
   /** Restores a dataset that the cluster lacks, with a key that may write or not. */
   void restore(String name, boolean mayWrite) throws IOException {
     restore(
+        newest(),
         living(newest()).stream().filter(one -> one.name().equals(name)).toList(),
         0,
         mayWrite,
@@ -90,7 +91,8 @@ class BackupRig implements BackupRun.Operator {
   /**
    * Restores series of one name from a time on. One that breaks off loads only the last two days.
    */
-  void restore(List<Series> chosen, long fromMillis, boolean mayWrite, boolean ends)
+  void restore(
+      Manifest backup, List<Series> chosen, long fromMillis, boolean mayWrite, boolean ends)
       throws IOException {
     if (chosen.isEmpty()) {
       return;
@@ -104,12 +106,7 @@ class BackupRig implements BackupRun.Operator {
     if (mayWrite) {
       new Repository(store).noteRestoreBegun(cluster.id, cluster.catalog(), noted);
     } else {
-      int backup =
-          chosen.stream()
-              .flatMap(one -> one.objects().stream())
-              .mapToInt(one -> Repository.backupOf(one.key()))
-              .max()
-              .orElse(0);
+
       cluster.origins.addAll(
           Origins.of(cluster.catalog(), chosen, backup, fromMillis, Long.MAX_VALUE).values());
     }

@@ -158,6 +158,11 @@ final class MadeUpCluster {
     return datasets.containsKey(name);
   }
 
+  boolean wouldKeep(Reading reading) {
+    return has(reading.dataset)
+        && reading.timeMillis >= datasets.get(reading.dataset).horizonMillis();
+  }
+
   Tags tags(String name) {
     return has(name) ? datasets.get(name).tags : Tags.NONE;
   }
