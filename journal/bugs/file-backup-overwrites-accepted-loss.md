@@ -1,4 +1,4 @@
-# Open: after an accepted loss, a backup replaces the file with the only copy
+# After an accepted loss, a backup replaces the file with the only copy
 
 **Found by** an independent test of the fixes of backups.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A backup's catalog says nothing of accepted losses.
 
-**Attempt.** None was built, for lack of time. The catalog would need the cut of the last accepted loss, which changes the server and the format. That would also make [mending](mending-drops-only-copy.md) exact. Comparing numbers of readings would not do, since a feed hides a loss and a retention looks like one.
+**Fix.** The ledger keeps each dataset's last cut with an accepted loss, and the catalog carries it. A file from before that cut needs `--overwrite`. Nor does [mending](mending-drops-only-copy.md) give up an object from before it.
+Comparing numbers of readings would not do, since a feed hides a loss and a retention looks like one.
 
-**Tests.** `known-issues/file-backup-overwrites-accepted-loss.py` is expected to fail.
+**Cost.** One `--overwrite`, even after the file has been merged back. Damage to that dataset's older objects then takes `--full`. A loss that was accepted before every node ran 0.5.1 is not recorded.
+
+**Tests.** `BackupFileTest`, `AcceptedLossTest` and `ArchiveTest.anObjectThatIsBrieflyMissingAfterAnAcceptedLossIsNotGivenUp`. `known-issues/file-backup-overwrites-accepted-loss.py` holds.

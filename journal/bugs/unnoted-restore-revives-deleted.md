@@ -1,4 +1,4 @@
-# Open: a restore that left no note can revive a deleted dataset
+# A restore that left no note can revive a deleted dataset
 
 **Found by** the list of known limits.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The repository and the cluster then look just as if the dataset had never been restored, and in that case the lost cluster's readings must stay.
 
-**Attempt.** A backup now recognises a restored dataset by its readings, which covers every deletion after the cluster's first backup. Before it there is no evidence. The ledger would have to record each restore, and keep that past the deletion. That is possible, and was not built. Refusing a read-only key would block a recovery.
+**Fix.** If the repository takes no note, the restore leaves a short one in the ledger, which keeps the newest 2,000 past their datasets' deletion and hands them to each backup.
+Refusing a read-only key would block a recovery. The short note first took every object of its series for chosen, and `BackupModelTest` found that this revived deleted ones.
 
-**Tests.** `known-issues/unnoted-restore-revives-deleted.py` is expected to fail.
+**Cost.** A new list in the map. The note proves nothing, so the older series is set aside and not dropped.
+
+**Tests.** `UnfinishedRestoreIT.aDeletionCountsThoughTheRepositoryTookNoNote` and `BackupModelTest`. `known-issues/unnoted-restore-revives-deleted.py` holds.
