@@ -154,6 +154,8 @@ class RetentionTest {
     gateway.host().skewWallClock(-DAY);
     world.runFor(SECONDS);
     assertTrue(horizon() >= before, "the horizon fell");
+    retain(60_000);
+    assertTrue(horizon() >= before, "setting it again lowered it");
   }
 
   @ParameterizedTest

@@ -205,7 +205,7 @@ class IdentityIT {
     try {
       Gridfold.await("the reason", () -> Files.readString(log).contains("gridfold bootstrap"));
       assertFalse(Files.exists(dir.resolve("local/nodes.json")));
-      Gridfold.run("bootstrap", "--url", "http://127.0.0.1:" + port).succeeded();
+      Gridfold.run("bootstrap", "--replace=any", "--url", "http://127.0.0.1:" + port).succeeded();
       Gridfold.await("it to serve", () -> Files.exists(dir.resolve("local/nodes.json")));
     } finally {
       local.destroy();
