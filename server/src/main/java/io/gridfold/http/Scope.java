@@ -106,12 +106,8 @@ record Scope(
     return new Scope(area, selection, body, tags, where);
   }
 
-  /** The same question, by the tags that the dataset has now. */
-  Scope current() {
-    if (!tags.haveChanged()) {
-      return this;
-    }
-    KnownTags now = tags.renewed();
+  /** The same question, by other tags. */
+  Scope under(KnownTags now) {
     return new Scope(
         area,
         where == null ? selection : selection.tagged(now.where(where)),

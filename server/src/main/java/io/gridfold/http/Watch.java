@@ -51,11 +51,11 @@ final class Watch {
   private final ScheduledFuture<?> ticks;
   private final @Nullable ScheduledFuture<?> keepAlives;
   private @Nullable CompletableFuture<AggregateQuery.Answered> asked;
-  private Scope scope;
+  private final CurrentScope scope;
 
   Watch(Key key, Service service, Shared shared, long eventBytes) {
     this.key = key;
-    scope = key.scope();
+    scope = new CurrentScope(key.scope());
     this.service = service;
     this.shared = shared;
     hasLargeEvents = eventBytes > HttpLimits.UNSENT_BYTES;
@@ -105,8 +105,7 @@ final class Watch {
     long startNanos = System.nanoTime();
     AggregateQuery query;
     try {
-      scope = scope.current();
-      query = key.queryAt(scope, service.now().toEpochMilli());
+      query = key.queryAt(scope.get(), service.now().toEpochMilli());
     } catch (Refusal | BadInputException noTimeOrTag) {
       send(audience, errorEvent(noTimeOrTag));
       return;

@@ -277,7 +277,7 @@ final class MemoryService implements Service {
             .toList());
   }
 
-  private final Map<String, Tags> declared = new ConcurrentHashMap<>();
+  final Map<String, Tags> declared = new ConcurrentHashMap<>();
 
   @Override
   public Tags tags(String dataset) {

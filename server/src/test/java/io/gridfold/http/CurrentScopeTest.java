@@ -1,0 +1,43 @@
+package io.gridfold.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.gridfold.env.Meters;
+import io.gridfold.input.BadInputException;
+import io.gridfold.input.WhereText;
+import io.gridfold.reading.Selection;
+import io.gridfold.reading.Tags;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class CurrentScopeTest {
+  @Test
+  void aFilterIsReadOnceForEachDeclarationEvenIfItsTagIsGone() {
+    var service = new MemoryService();
+    var shared =
+        new Shared(
+            TestNode.settings(null, Tokens.NONE, 1 << 20), Meters.NONE, TestNode.LIMITS, service);
+    var channel = new EmbeddedChannel();
+    var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+    var exchange = new Exchange(null, channel, shared, request, Client.of(null, channel, request));
+    service.declared.put("roads", Tags.parse("class:car,class:bus"));
+    var scope =
+        new CurrentScope(
+            Scope.parse(exchange, service, new Parameters("roads", Map.of("where", "class:car"))));
+
+    service.declared.put("roads", Tags.parse("heading"));
+    assertSame(
+        assertThrows(BadInputException.class, scope::get),
+        assertThrows(BadInputException.class, scope::get));
+
+    Tags again = Tags.parse("class:bus,class:car");
+    service.declared.put("roads", again);
+    assertEquals(Selection.ALL.tagged(WhereText.read("class:car", again)), scope.get().selection());
+  }
+}
