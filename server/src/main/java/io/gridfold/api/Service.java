@@ -2,12 +2,12 @@ package io.gridfold.api;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
-import io.gridfold.reading.Periods;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Scan;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Totals;
+import io.gridfold.reading.Unrestored;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -61,7 +61,7 @@ public interface Service extends Changes {
       long horizonMillis,
       Tags tags,
       Map<Integer, Long> fallenHorizons,
-      Periods unrestored,
+      Unrestored unrestored,
       long lostAt) {
     public DatasetInfo(
         String name,
@@ -69,7 +69,7 @@ public interface Service extends Changes {
         long horizonMillis,
         Tags tags,
         Map<Integer, Long> fallenHorizons) {
-      this(name, retentionMillis, horizonMillis, tags, fallenHorizons, Periods.NONE, 0);
+      this(name, retentionMillis, horizonMillis, tags, fallenHorizons, Unrestored.NONE, 0);
     }
 
     public DatasetInfo(String name, long retentionMillis, long horizonMillis, Tags tags) {

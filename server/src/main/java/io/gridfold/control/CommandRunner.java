@@ -15,7 +15,6 @@ import io.gridfold.ledger.NodeInfo.Drain;
 import io.gridfold.ledger.Quantities;
 import io.gridfold.ledger.RestoreNote;
 import io.gridfold.ledger.Tile;
-import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -89,7 +88,14 @@ final class CommandRunner implements Policy {
     for (AdminCommand command : commands.values()) {
       Dataset dataset = draft.map.dataset(command.name());
       switch (command.kind()) {
-        case CREATE, BEGIN_RESTORE -> {
+        case BEGIN_RESTORE -> {
+          if (dataset != null) {
+            report(draft, dataset, command.restoreStep());
+          } else if (hasRoomForDataset(draft)) {
+            create(draft, command, clocks, placer);
+          }
+        }
+        case CREATE -> {
           if (dataset != null) {
             // Unchanged, but a deletion that is still being sent sees that it has been overtaken.
             draft.datasets.add(dataset);
@@ -194,7 +200,7 @@ final class CommandRunner implements Policy {
   }
 
   private static void report(Draft draft, Dataset dataset, RestoreStep step) {
-    draft.datasets.add(dataset.lacking(Periods.parse(dataset.unrestored()).minus(step.whole())));
+    draft.datasets.add(dataset.after(step));
     if (!step.origin().isEmpty()) {
       draft.origins.add(new RestoreNote(dataset.id(), step.origin()));
     }
@@ -207,7 +213,7 @@ final class CommandRunner implements Policy {
     FirstLayers.add(draft, dataset, Tile.Stage.FIRST, command.places(), placer);
     if (command.kind() == AdminCommand.Kind.BEGIN_RESTORE) {
       RestoreStep step = command.restoreStep();
-      draft.datasets.add(draft.datasets.removeLast().with(step.tags()).lacking(step.missing()));
+      draft.datasets.add(draft.datasets.removeLast().with(step.tags()).after(step));
     }
   }
 }

@@ -96,6 +96,8 @@ record AdminEndpoints(Service service) {
     String dataset = parameters.dataset();
     long millis = firstRetention(parameters);
     Periods times = times(parameters.require("times"));
+    String source = note(parameters, "source");
+    int id = datasetId(parameters);
     exchange.readBody(
         new Body(
             exchange,
@@ -106,15 +108,14 @@ record AdminEndpoints(Service service) {
                     "begin the restore of dataset " + dataset,
                     changes(exchange)
                         .restore(
-                            dataset, RestoreStep.creating(tags(bytes, length), times), millis))));
+                            dataset,
+                            RestoreStep.beginning(tags(bytes, length), source, times, id),
+                            millis))));
   }
 
   void noteOrigin(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
-    String origin = parameters.require("origin");
-    if (!origin.matches("[\\w,.-]{1,500}")) {
-      throw HttpError.badRequest("origin must have 1 to 500 letters, digits and any of _,.-");
-    }
+    String origin = note(parameters, "origin");
     replyCut(
         exchange,
         "note the origin of dataset " + dataset,
@@ -129,7 +130,22 @@ record AdminEndpoints(Service service) {
         "end the restore of dataset "
             + dataset
             + (times.equals(Periods.ALL) ? "" : " for the times " + times.text()),
-        changes(exchange).restore(dataset, RestoreStep.finishing(datasetId(parameters), times), 0));
+        changes(exchange)
+            .restore(
+                dataset,
+                RestoreStep.finishing(
+                    datasetId(parameters),
+                    parameters.get("source") == null ? "" : note(parameters, "source"),
+                    times),
+                0));
+  }
+
+  private static String note(Parameters parameters, String name) {
+    String text = parameters.require(name);
+    if (!text.matches("[\\w,.-]{1,600}")) {
+      throw HttpError.badRequest(name + " must have 1 to 600 letters, digits and any of _,.-");
+    }
+    return text;
   }
 
   private static Periods times(String text) {

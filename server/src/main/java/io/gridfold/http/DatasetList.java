@@ -18,7 +18,10 @@ final class DatasetList {
   /** The heap that printing them takes. */
   static long printingBytes(List<Service.DatasetInfo> datasets) {
     return COPIES
-        * datasets.stream().mapToLong(one -> BYTES_EACH + one.tags().text().length()).sum();
+        * datasets.stream()
+            .mapToLong(
+                one -> BYTES_EACH + one.tags().text().length() + one.unrestored().text().length())
+            .sum();
   }
 
   /** Replies with those that the request's token may use. */
@@ -47,7 +50,7 @@ final class DatasetList {
       if (!dataset.tags().isEmpty()) {
         out.writePOJOProperty("tags", TagsJson.write(dataset.tags()));
       }
-      if (!dataset.unrestored().isEmpty()) {
+      if (!dataset.unrestored().all().isEmpty()) {
         out.writeStringProperty("unrestored", dataset.unrestored().text());
       }
       if (catalog.ids().get(dataset.name()) instanceof Integer id) {

@@ -76,11 +76,16 @@ final class Routes {
                 PUT,
                 DATASET + "/restore",
                 ADMIN,
-                List.of("times", "retention"),
+                List.of("id", "source", "times", "retention"),
                 admin::beginRestore)
             .readingBody(),
         new Route(POST, DATASET + "/restore", ADMIN, List.of("id", "origin"), admin::noteOrigin),
-        new Route(DELETE, DATASET + "/restore", ADMIN, List.of("id", "times"), admin::endRestore),
+        new Route(
+            DELETE,
+            DATASET + "/restore",
+            ADMIN,
+            List.of("id", "source", "times"),
+            admin::endRestore),
         new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),
         new Route(POST, "/v1/bootstrap", ADMIN, List.of("replace"), admin::bootstrap),
         new Route(POST, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::drain),

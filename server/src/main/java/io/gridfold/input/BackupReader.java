@@ -2,9 +2,9 @@ package io.gridfold.input;
 
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
-import io.gridfold.reading.Periods;
 import io.gridfold.reading.RowsCodec;
 import io.gridfold.reading.Tags;
+import io.gridfold.reading.Unrestored;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.BufferUnderflowException;
@@ -131,13 +131,15 @@ public final class BackupReader {
 
   private static Service.Catalog withIds(Service.Catalog read, ByteBuffer events, ByteBuffer body) {
     var lostAt = new HashMap<String, Long>();
+    var unrestored = new HashMap<String, Unrestored>();
     var origins = new ArrayList<String>();
     if (events.hasRemaining()) {
-      read.datasets().forEach(one -> lostAt.put(one.name(), events.getLong()));
+      for (Service.DatasetInfo one : read.datasets()) {
+        lostAt.put(one.name(), events.getLong());
+        unrestored.put(one.name(), Unrestored.parse(text(events, events.getInt())));
+      }
       for (int left = events.getInt(); left > 0; left--) {
-        byte[] text = new byte[events.getChar()];
-        events.get(text);
-        origins.add(new String(text, StandardCharsets.US_ASCII));
+        origins.add(text(events, events.getChar()));
       }
     }
     var ids = new HashMap<String, Integer>();
@@ -155,7 +157,7 @@ public final class BackupReader {
               one.horizonMillis(),
               one.tags(),
               fallen,
-              Periods.NONE,
+              unrestored.getOrDefault(one.name(), Unrestored.NONE),
               lostAt.getOrDefault(one.name(), 0L)));
     }
     var writers = new HashMap<Long, Long>();
@@ -163,6 +165,12 @@ public final class BackupReader {
       writers.put(body.getLong(), body.getLong());
     }
     return new Service.Catalog(read.cut(), datasets, ids, writers, origins);
+  }
+
+  private static String text(ByteBuffer body, int length) {
+    byte[] text = new byte[length];
+    body.get(text);
+    return new String(text, StandardCharsets.US_ASCII);
   }
 
   private Frame frame() throws IOException {

@@ -61,10 +61,13 @@ public final class BackupWriter {
   private ByteBuffer lossesAndRestores() {
     var body =
         ByteBuffer.allocate(
-            8 * names.size()
+            catalog.datasets().stream().mapToInt(one -> 12 + one.unrestored().text().length()).sum()
                 + 4
                 + catalog.origins().stream().mapToInt(text -> 2 + text.length()).sum());
-    catalog.datasets().forEach(dataset -> body.putLong(dataset.lostAt()));
+    for (Service.DatasetInfo dataset : catalog.datasets()) {
+      byte[] times = dataset.unrestored().text().getBytes(StandardCharsets.US_ASCII);
+      body.putLong(dataset.lostAt()).putInt(times.length).put(times);
+    }
     body.putInt(catalog.origins().size());
     catalog
         .origins()

@@ -11,7 +11,6 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.reading.MixedQuantities;
-import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -544,12 +543,12 @@ public final class AdminCommands {
     ClusterMap map = context.map();
     Dataset dataset = map.dataset(one.command.name());
     return switch (one.command.kind()) {
-      case CREATE, BEGIN_RESTORE -> dataset != null;
-      case REPORT_RESTORE -> {
+      case CREATE -> dataset != null;
+      case BEGIN_RESTORE, REPORT_RESTORE -> {
         RestoreStep step = one.command.restoreStep();
         yield dataset != null
             && reportObstacle(one.command, map) == null
-            && Periods.parse(dataset.unrestored()).within(step.whole()).isEmpty()
+            && dataset.after(step).equals(dataset)
             && (step.origin().isEmpty()
                 || map.origins().contains(new RestoreNote(dataset.id(), step.origin())));
       }

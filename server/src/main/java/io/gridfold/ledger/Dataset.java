@@ -5,10 +5,12 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.gridfold.api.Refusal;
+import io.gridfold.api.RestoreStep;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
+import io.gridfold.reading.Unrestored;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
@@ -23,7 +25,8 @@ import java.util.stream.Stream;
  * @param drops what stays dropped although the horizon has since fallen below it
  * @param tags as {@link Tags#text} gives them
  * @param quantity its {@link Quantities} as text, which is empty before its first line
- * @param unrestored the times that its restore has yet to load, as {@link Periods#text} gives them
+ * @param unrestored the times that its restore has yet to load, as {@link Unrestored#text} gives
+ *     them
  * @param lostAt the last cut that accepted a loss of its readings, or 0
  */
 public record Dataset(
@@ -81,7 +84,8 @@ public record Dataset(
         id, name, retentionMillis, horizonMillis, drops, tags, newQuantity, unrestored, lostAt);
   }
 
-  public Dataset lacking(Periods times) {
+  public Dataset after(RestoreStep step) {
+    Unrestored times = step.applyTo(Unrestored.parse(unrestored));
     return new Dataset(
         id, name, retentionMillis, horizonMillis, drops, tags, quantity, times.text(), lostAt);
   }
@@ -95,7 +99,8 @@ public record Dataset(
   public void requireRestored(Box box) {
     if (!unrestored.isEmpty()) {
       Periods missing =
-          Periods.parse(unrestored)
+          Unrestored.parse(unrestored)
+              .all()
               .within(Periods.of(Math.max(box.fromMillis(), horizonMillis), box.untilMillis()));
       if (!missing.isEmpty()) {
         throw new Refusal(
@@ -161,7 +166,7 @@ public record Dataset(
         horizonMillis,
         Tags.parse(tags),
         drops.stream().collect(Collectors.toMap(Drop::nextTile, Drop::horizonMillis, Math::max)),
-        Periods.parse(unrestored),
+        Unrestored.parse(unrestored),
         lostAt);
   }
 

@@ -52,7 +52,7 @@ class OpenApiTest {
       acceptLoss|id=7|
       token||
       noteRestore|cut=7&datasets=2|
-      beginRestore|times=1-2|{}
+      beginRestore|times=1-2&source=a|{}
       noteOrigin|id=1&origin=a|
       endRestore||
       bootstrap||

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 /** What a restore tells one node holds at all of them, and outlives their restarts. */
 class RestoreStepsTest {
   private static final RestoreStep BEGIN =
-      RestoreStep.creating(Tags.parse("class:car"), Periods.of(100, 200));
+      RestoreStep.beginning(Tags.parse("class:car"), "a", Periods.of(100, 200), 0);
 
   private final World world = new World(1);
   private final Rig rig =
@@ -41,7 +41,10 @@ class RestoreStepsTest {
 
   @Test
   void theMissingTimesAreRefusedEverywhere() {
-    await(nodes().getLast().restore("speed", RestoreStep.finishing(id, Periods.of(150, 900)), 0))
+    await(
+            nodes()
+                .getLast()
+                .restore("speed", RestoreStep.finishing(id, "a", Periods.of(150, 900)), 0))
         .join();
     restartAfterASnapshot();
     for (Service node : nodes()) {
@@ -57,7 +60,7 @@ class RestoreStepsTest {
     await(node.restore("speed", RestoreStep.noting(id, "monday"), 0)).join();
     await(naming(node).delete("speed")).join();
     await(node.restore("speed", BEGIN, 0)).join();
-    var late = await(node.restore("speed", RestoreStep.finishing(id, Periods.ALL), 0));
+    var late = await(node.restore("speed", RestoreStep.finishing(id, "", Periods.ALL), 0));
     assertEquals(Refusal.Reason.NOT_FOUND, ((Refusal) late.exceptionNow()).reason());
     assertTrue(export(node, 0).isCompletedExceptionally());
     restartAfterASnapshot();

@@ -1,16 +1,21 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
+import io.gridfold.cli.repository.Moment;
 import io.gridfold.input.BackupReader;
 import io.gridfold.input.BadInputException;
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A single backup file, which is checked whole before any of it is loaded. */
@@ -59,6 +64,33 @@ final class FileReadings implements SavedReadings {
   }
 
   @Override
+  public Map<String, Long> sourcesOf(String dataset) {
+    Service.Catalog catalog = Objects.requireNonNull(checked);
+    List<String> names =
+        catalog.datasets().stream()
+            .map(Service.DatasetInfo::name)
+            .filter(name -> choice.takes(name) && choice.nameOf(name).equals(dataset))
+            .toList();
+    // A later file need not have an earlier one's readings, so the cut is part of the id.
+    return Map.of(
+        "file"
+            + Integer.toHexString(
+                Objects.hash(catalog.cut(), catalog.writerOf(catalog.cut()), names)),
+        catalog.cut());
+  }
+
+  @Override
+  public Set<String> knownTo(String cluster, Service.Catalog catalog) {
+    Service.Catalog saved = Objects.requireNonNull(checked);
+    return saved.ids().keySet().stream()
+        .filter(name ->
+            !choice.renames()
+                && Moment.of(saved).leadsTo(catalog)
+                && Objects.equals(saved.ids().get(name), catalog.ids().get(name)))
+        .collect(Collectors.toSet());
+  }
+
+  @Override
   public void load(Packer packer, Listing cluster, RestoreMarks marks) throws IOException {
     try (var in = loaded.open(file)) {
       var reader = new BackupReader(in);
@@ -73,7 +105,7 @@ final class FileReadings implements SavedReadings {
               packer.add(dataset, Objects.requireNonNull(catalog.tags(dataset)), rows));
     }
     packer.flush();
-    marks.onWhole(_ -> choice.timesFrom(0));
+    marks.onWhole(_ -> Periods.ALL);
   }
 
   private void forEachChosen(BackupReader reader, BiConsumer<String, Rows> sink)

@@ -1,7 +1,7 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.client.Gridfold;
-import io.gridfold.reading.Periods;
+import io.gridfold.reading.Unrestored;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,14 +13,14 @@ record Listing(
     Map<String, Retention> retentions,
     Map<String, String> ids,
     Map<String, Long> horizons,
-    Map<String, Periods> unrestored) {
+    Map<String, Unrestored> unrestored) {
   static Listing of(Gridfold client) {
     var listing = new Listing(new TreeMap<>(), new HashMap<>(), new HashMap<>(), new HashMap<>());
     for (JsonNode dataset : client.request("GET", "/v1/datasets", null).path("datasets")) {
       String name = dataset.path("name").asString();
       listing.retentions.put(name, new Retention(dataset.path("retention_ms").asLong()));
       listing.horizons.put(name, dataset.path("horizon_ms").asLong());
-      listing.unrestored.put(name, Periods.parse(dataset.path("unrestored").asString("")));
+      listing.unrestored.put(name, Unrestored.parse(dataset.path("unrestored").asString("")));
       listing.ids.put(name, dataset.path("id").asString());
     }
     return listing;

@@ -13,8 +13,7 @@ import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
 import io.gridfold.http.TimeRange;
-import io.gridfold.input.BackupReader;
-import io.gridfold.reading.Hours;
+import io.gridfold.reading.Box;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
@@ -23,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -189,6 +189,28 @@ final class RepositoryReadings implements SavedReadings {
   }
 
   @Override
+  public Map<String, Long> sourcesOf(String dataset) {
+    return chosen.stream()
+        .filter(one ->
+            choice.takes(one.name())
+                && choice.nameOf(one.name()).equals(dataset)
+                && !one.objects().isEmpty())
+        .collect(Collectors.toMap(Series::id, one -> one.source().at().cut()));
+  }
+
+  @Override
+  public Set<String> knownTo(String cluster, Service.Catalog catalog) throws IOException {
+    if (choice.renames()) {
+      return Set.of();
+    }
+    var known = new HashSet<>(catalog.ids().keySet());
+    repository
+        .newTo(cluster, catalog, chosen.stream().map(this::withinTimes).toList())
+        .forEach(one -> known.remove(one.name()));
+    return known;
+  }
+
+  @Override
   public void onTargets(Gridfold cluster, Map<String, String> ids) {
     try {
       note(cluster, ids, chosen, false);
@@ -228,20 +250,18 @@ final class RepositoryReadings implements SavedReadings {
     if (restored.isEmpty()) {
       return;
     }
-    try (var least = cluster.download("/v1/backup?part=" + new Hours(1, Hours.MOST_PARTS))) {
-      Service.Catalog catalog = BackupReader.ofPart(least).catalog();
-      Set<String> filled =
-          catalog.datasets().stream()
-              .map(Service.DatasetInfo::name)
-              .filter(name -> String.valueOf(catalog.ids().get(name)).equals(ids.get(name)))
-              .collect(Collectors.toSet());
-      String id = cluster.clusterId().orElse("");
-      List<Series> noted = restored.stream().filter(one -> filled.contains(one.name())).toList();
-      if (whole) {
-        repository.noteRestore(id, catalog, noted);
-      } else {
-        noteBegun(cluster, id, catalog, noted);
-      }
+    Service.Catalog catalog = RestoreCommand.catalogOf(cluster);
+    Set<String> filled =
+        catalog.datasets().stream()
+            .map(Service.DatasetInfo::name)
+            .filter(name -> String.valueOf(catalog.ids().get(name)).equals(ids.get(name)))
+            .collect(Collectors.toSet());
+    String id = cluster.clusterId().orElse("");
+    List<Series> noted = restored.stream().filter(one -> filled.contains(one.name())).toList();
+    if (whole) {
+      repository.noteRestore(id, catalog, noted);
+    } else {
+      noteBegun(cluster, id, catalog, noted);
     }
   }
 
@@ -273,7 +293,7 @@ final class RepositoryReadings implements SavedReadings {
             item ->
                 item.object().untilMillis() <= cluster.horizons().getOrDefault(item.dataset, 0L))
         && items.isEmpty()) {
-      marks.onWhole(_ -> choice.timesFrom(0));
+      marks.onWhole(_ -> Periods.ALL);
       throw new IOException(
           "nothing was stored, since every reading is past its dataset's retention");
     }
@@ -315,7 +335,8 @@ final class RepositoryReadings implements SavedReadings {
 
   private void markWhole(RestoreMarks marks, long fromMillis) {
     marks.onWhole(dataset ->
-        choice.timesFrom(fromMillis).minus(damagedTimes.getOrDefault(dataset, Periods.NONE)));
+        Periods.of(fromMillis, Box.FOREVER)
+            .minus(damagedTimes.getOrDefault(dataset, Periods.NONE)));
   }
 
   private ObjectReader open() {

@@ -8,6 +8,7 @@ import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -70,9 +71,13 @@ final class RestoreChoice {
     return times;
   }
 
-  /** The chosen times, without any before this. */
-  Periods timesFrom(long leastMillis) {
-    return Periods.of(Math.max(leastMillis, times().fromMillis()), times().toMillis());
+  Periods periods() {
+    return Periods.of(times().fromMillis(), times().toMillis());
+  }
+
+  /** The same for runs with the same {@code --from}, though that may move with the clock. */
+  String startWord() {
+    return "from" + Integer.toHexString(Objects.hash(from, tz));
   }
 
   /** The chosen ones of a backup's datasets, under their new names. */
@@ -96,7 +101,13 @@ final class RestoreChoice {
         chosen.stream()
             .map(one ->
                 new Service.DatasetInfo(
-                    nameOf(one.name()), one.retentionMillis(), one.horizonMillis(), one.tags()))
+                    nameOf(one.name()),
+                    one.retentionMillis(),
+                    one.horizonMillis(),
+                    one.tags(),
+                    Map.of(),
+                    one.unrestored(),
+                    0))
             .toList());
   }
 

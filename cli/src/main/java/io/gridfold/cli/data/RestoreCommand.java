@@ -1,13 +1,16 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.api.Service;
 import io.gridfold.cli.repository.Manifest;
 import io.gridfold.cli.repository.Repository;
 import io.gridfold.cli.repository.StoreOptions;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
+import io.gridfold.input.BackupReader;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.TagsJson;
+import io.gridfold.reading.Hours;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -133,13 +136,10 @@ public final class RestoreCommand implements Callable<Integer> {
             persist(() -> DeclaredTags.add(client, dataset, tags));
           }
         });
+        var marks = new RestoreMarks(client, saved, plan, choice);
+        marks.beginMerges(checked);
         missing.forEach((dataset, retention) -> {
-          RestoreMarks.begin(
-              client,
-              dataset,
-              retention,
-              plan.tags.getOrDefault(dataset, Tags.NONE),
-              plan.times(dataset));
+          marks.beginNew(dataset, retention);
           create(client, dataset, retention, plan.tags.get(dataset));
         });
         Listing made = list(client);
@@ -149,8 +149,11 @@ public final class RestoreCommand implements Callable<Integer> {
         Map<String, String> ids =
             plan.datasets().stream().collect(Collectors.toMap(name -> name, made::id));
         saved.onTargets(client, ids);
-        saved.load(packer, made, new RestoreMarks(client, made, plan.datasets()));
-        list(client).requireSame(plan.datasets(), made);
+        marks.adopt(made);
+        saved.load(packer, made, marks);
+        Listing after = list(client);
+        after.requireSame(plan.datasets(), made);
+        marks.sayWhatIsLeft(after);
         uploader.requireSomeStored();
         saved.onLoaded(client, ids);
         Progress.say(
@@ -221,6 +224,13 @@ public final class RestoreCommand implements Callable<Integer> {
               + String.join(", ", others)
               + " with another retention. No reading was restored. Set it with 'gridfold"
               + " retention' if you want it, and run the restore again with --merge");
+    }
+  }
+
+  /** With all that a backup is told of the datasets. */
+  static Service.Catalog catalogOf(Gridfold client) throws IOException {
+    try (var least = client.download("/v1/backup?part=" + new Hours(1, Hours.MOST_PARTS))) {
+      return BackupReader.ofPart(least).catalog();
     }
   }
 

@@ -6,41 +6,98 @@ import io.gridfold.client.Query;
 import io.gridfold.input.TagsJson;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
+import io.gridfold.reading.Unrestored;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Has a cluster refuse queries of the times that a restore has yet to load. One thread uses it. */
+/**
+ * Has a cluster refuse queries of the times that a restore has yet to load. A mark names its source
+ * as its {@code --from} and words like {@code ID.CUT}, and only a restore of at least those cuts
+ * ends it. One thread uses it.
+ */
 final class RestoreMarks {
   /** So many fit in a request's line. */
   static final int MOST_PERIODS = 64;
 
-  private final Gridfold client;
-  private final Listing listing;
-  private final Map<String, Periods> missing;
+  private static final int MOST_SOURCES = 20;
+  private static final Pattern SOURCE = Pattern.compile("(.+)\\.([0-9]{1,18})");
 
-  /** For some datasets, whether this restore or an earlier one has made them. */
-  RestoreMarks(Gridfold client, Listing listing, Set<String> datasets) {
+  /** One that this restore may end. */
+  private record Mark(String dataset, String datasetId, String source) {}
+
+  private final Gridfold client;
+  private final SavedReadings saved;
+  private final RestorePlan plan;
+  private final RestoreChoice choice;
+  private final Map<Mark, Periods> missing = new LinkedHashMap<>();
+
+  RestoreMarks(Gridfold client, SavedReadings saved, RestorePlan plan, RestoreChoice choice) {
     this.client = client;
-    this.listing = listing;
-    missing = new TreeMap<>(listing.unrestored());
-    missing.keySet().retainAll(datasets);
+    this.saved = saved;
+    this.plan = plan;
+    this.choice = choice;
   }
 
   /**
-   * Creates a dataset that lacks some times. It does nothing until every node has been upgraded.
+   * Marks the datasets that exist, but not one that is only mended, or whose restore is resumed.
    */
-  static void begin(
-      Gridfold client, String dataset, Retention retention, Tags tags, Periods times) {
-    if (times.isEmpty()) {
-      return;
-    }
-    String path =
-        path(dataset, times)
-            + (retention.isForever() ? "" : "&retention=" + retention.millis() + "ms");
+  void beginMerges(Listing listing) throws IOException {
+    List<String> datasets =
+        plan.datasets().stream()
+            .filter(one ->
+                listing.ids().containsKey(one)
+                    && !plan.times(one).isEmpty()
+                    && ownMarks(listing, one).isEmpty())
+            .toList();
+    Set<String> known = datasets.isEmpty() ? Set.of() : known();
+    datasets.stream()
+        .filter(one -> !known.contains(one))
+        .forEach(one -> begin(one, "&id=" + listing.id(one)));
+  }
+
+  private Set<String> known() throws IOException {
     try {
-      RestoreCommand.persist(() -> client.request("PUT", path, TagsJson.write(tags).toString()));
+      return saved.knownTo(client.clusterId().orElse(""), RestoreCommand.catalogOf(client));
+    } catch (GridfoldException _) {
+      // A cluster that has lost readings gives no backup, and may need this restore all the more.
+      return Set.of();
+    }
+  }
+
+  /** Creates a dataset with its marks. It does nothing until every node has been upgraded. */
+  void beginNew(String dataset, Retention retention) {
+    begin(dataset, retention.isForever() ? "" : "&retention=" + retention.millis() + "ms");
+  }
+
+  private void begin(String dataset, String parameters) {
+    String own =
+        choice.startWord()
+            + new TreeMap<>(saved.sourcesOf(dataset))
+                .entrySet().stream()
+                    .limit(MOST_SOURCES)
+                    .map(one -> "," + one.getKey() + "." + one.getValue())
+                    .collect(Collectors.joining());
+    var all = new LinkedHashMap<>(Map.of(own, plan.times(dataset)));
+    plan.unrestored
+        .getOrDefault(dataset, Unrestored.NONE)
+        .bySource()
+        .forEach(
+            (source, times) -> all.merge(source, times.within(choice.periods()), Periods::plus));
+    all.values().removeIf(Periods::isEmpty);
+    String tags = TagsJson.write(plan.tags.getOrDefault(dataset, Tags.NONE)).toString();
+    try {
+      all.forEach((source, times) ->
+          RestoreCommand.persist(
+              () -> client.request("PUT", path(dataset, source, times) + parameters, tags)));
     } catch (GridfoldException e) {
       if (e.status() != 404) {
         throw e;
@@ -48,19 +105,63 @@ final class RestoreMarks {
     }
   }
 
-  /** Takes each dataset's times of which the cluster has acknowledged every reading. */
+  /** Takes over the marks that it may end, its own among them. */
+  void adopt(Listing listing) {
+    plan.datasets().forEach(dataset -> missing.putAll(ownMarks(listing, dataset)));
+  }
+
+  private Map<Mark, Periods> ownMarks(Listing listing, String dataset) {
+    return listing
+        .unrestored()
+        .getOrDefault(dataset, Unrestored.NONE)
+        .bySource()
+        .entrySet()
+        .stream()
+        .filter(mark ->
+            Stream.of(mark.getKey().split(",", -1))
+                .skip(1)
+                .allMatch(word -> reaches(dataset, word)))
+        .collect(
+            Collectors.toMap(
+                mark -> new Mark(dataset, listing.id(dataset), mark.getKey()),
+                Map.Entry::getValue));
+  }
+
+  private boolean reaches(String dataset, String word) {
+    Matcher source = SOURCE.matcher(word);
+    return source.matches()
+        && saved.sourcesOf(dataset).getOrDefault(source.group(1), -1L)
+            >= Long.parseLong(source.group(2));
+  }
+
+  /** Takes each dataset's times of which the cluster has acknowledged every chosen reading. */
   void onWhole(Function<String, Periods> times) {
-    missing.replaceAll((dataset, before) -> {
-      Periods whole = times.apply(dataset);
+    missing.replaceAll((mark, before) -> {
+      // What has left a window such as now-1d since the first run is no longer wanted.
+      boolean startsAlike = mark.source.startsWith(choice.startWord() + ",");
+      Periods whole =
+          times
+              .apply(mark.dataset)
+              .within(startsAlike ? Periods.of(0, choice.times().toMillis()) : choice.periods());
       if (!before.within(whole).isEmpty()) {
         RestoreCommand.persist(() ->
-            client.request("DELETE", path(dataset, whole) + "&id=" + listing.id(dataset), null));
+            client.request(
+                "DELETE", path(mark.dataset, mark.source, whole) + "&id=" + mark.datasetId, null));
       }
       return before.minus(whole);
     });
   }
 
-  private static String path(String dataset, Periods times) {
-    return Query.of(dataset).path("restore") + "?times=" + times.text();
+  void sayWhatIsLeft(Listing listing) {
+    plan.datasets().stream()
+        .filter(one -> !listing.unrestored().getOrDefault(one, Unrestored.NONE).all().isEmpty())
+        .forEach(one ->
+            Progress.say(
+                "%1$s still refuses the times that another restore has not loaded. Finish that one with --merge, or do without them by DELETE /v1/datasets/%1$s/restore."
+                    .formatted(one)));
+  }
+
+  private static String path(String dataset, String source, Periods times) {
+    return Query.of(dataset).path("restore") + "?source=" + source + "&times=" + times.text();
   }
 }

@@ -6,6 +6,7 @@ import io.gridfold.reading.Hours;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
+import io.gridfold.reading.Unrestored;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -47,6 +48,9 @@ final class RestorePlan {
   /** Those of the backup's datasets that have any. */
   final Map<String, Tags> tags = new LinkedHashMap<>();
 
+  /** What the saved datasets themselves had yet to get from a restore. */
+  final Map<String, Unrestored> unrestored = new HashMap<>();
+
   private final boolean merges;
   private final long nowMillis;
 
@@ -63,6 +67,7 @@ final class RestorePlan {
       if (!dataset.tags().isEmpty()) {
         tags.put(dataset.name(), dataset.tags());
       }
+      unrestored.put(dataset.name(), dataset.unrestored());
       var saved = new Retention(dataset.retentionMillis());
       Retention retention =
           existing.getOrDefault(dataset.name(), setsRetention ? saved : Retention.FOREVER);

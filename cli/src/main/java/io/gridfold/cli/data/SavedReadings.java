@@ -4,6 +4,7 @@ import io.gridfold.api.Service;
 import io.gridfold.client.Gridfold;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /** What a restore reads: the chosen readings of a single file, or of a repository. */
@@ -13,6 +14,16 @@ interface SavedReadings {
 
   /** Reads all that {@link #plan} has not, for a dry run, and makes the plan's counts exact. */
   default void verify(RestorePlan plan) throws IOException {}
+
+  /**
+   * What a dataset is filled from: each series or file by an id, with the cut that it has reached.
+   */
+  Map<String, Long> sourcesOf(String dataset);
+
+  /**
+   * The chosen datasets that have had these very readings before, so that a merge only mends them.
+   */
+  Set<String> knownTo(String cluster, Service.Catalog catalog) throws IOException;
 
   /** Hears which datasets of which cluster are about to be filled. */
   default void onTargets(Gridfold cluster, Map<String, String> ids) {}

@@ -82,6 +82,7 @@ record FirstFormat(
               false,
               old.retentionMillis,
               old.tags,
+              "",
               old.objects.stream()
                   .map(one ->
                       new HourObject(

@@ -259,6 +259,18 @@ public final class Repository implements Closeable {
         RESTORES + "/" + cluster + "/" + randomName() + JSON_END, toBytes(new Restores(restores)));
   }
 
+  /** Those of some series with objects that a cluster's datasets have never had or asked for. */
+  public List<Series> newTo(String cluster, Service.Catalog catalog, List<Series> some)
+      throws IOException {
+    var state = new ClusterState(cluster, catalog);
+    Restores living = restores(state, some, _ -> {}).living(state);
+    return some.stream()
+        .filter(one ->
+            state.find(one.source()) == null
+                && one.objects().stream().anyMatch(object -> living.asked(object).isEmpty()))
+        .toList();
+  }
+
   /** The restores of some series that are part of a cluster's history. */
   Restores restores(ClusterState state, List<Series> series, Consumer<String> onDamage)
       throws IOException {

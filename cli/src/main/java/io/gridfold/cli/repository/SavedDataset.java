@@ -3,10 +3,12 @@ package io.gridfold.cli.repository;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Tag;
 import io.gridfold.reading.Tags;
+import io.gridfold.reading.Unrestored;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -96,7 +98,14 @@ public final class SavedDataset {
   }
 
   public Service.DatasetInfo info() {
-    return new Service.DatasetInfo(newest.name(), newest.retentionMillis(), 0, tags);
+    return new Service.DatasetInfo(
+        newest.name(),
+        newest.retentionMillis(),
+        0,
+        tags,
+        Map.of(),
+        Unrestored.parse(newest.unrestored()),
+        0);
   }
 
   public List<Item> items() {

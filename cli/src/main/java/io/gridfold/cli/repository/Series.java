@@ -18,6 +18,8 @@ import java.util.stream.Stream;
  * @param kin the other datasets that may have had some of its readings
  * @param deleted whether a plain restore leaves all of it out
  * @param tags what the rows' codes mean, as {@link io.gridfold.reading.Tags#text} gives it
+ * @param unrestored what its source had yet to get from a restore, as {@link
+ *     io.gridfold.reading.Unrestored#text} gives it
  */
 public record Series(
     String id,
@@ -29,6 +31,7 @@ public record Series(
     boolean deleted,
     long retentionMillis,
     String tags,
+    String unrestored,
     List<HourObject> objects) {
   static Series begin(Service.DatasetInfo dataset, Sighting source) {
     String id = idFrom(Repository.randomName());
@@ -42,6 +45,7 @@ public record Series(
         false,
         dataset.retentionMillis(),
         dataset.tags().text(),
+        "",
         List.of());
   }
 
@@ -62,6 +66,7 @@ public record Series(
         false,
         dataset.retentionMillis(),
         dataset.tags().text(),
+        dataset.unrestored().text(),
         Stream.concat(objects.stream(), added.stream()).toList());
   }
 
@@ -71,12 +76,22 @@ public record Series(
 
   private Series with(boolean isDeleted, List<HourObject> others) {
     return new Series(
-        id, name, family, first, source, kin, isDeleted, retentionMillis, tags, others);
+        id, name, family, first, source, kin, isDeleted, retentionMillis, tags, unrestored, others);
   }
 
   Series related(String newFamily, List<Sighting> newKin) {
     return new Series(
-        id, name, newFamily, first, source, newKin, deleted, retentionMillis, tags, objects);
+        id,
+        name,
+        newFamily,
+        first,
+        source,
+        newKin,
+        deleted,
+        retentionMillis,
+        tags,
+        unrestored,
+        objects);
   }
 
   public Series only(Predicate<HourObject> wanted) {

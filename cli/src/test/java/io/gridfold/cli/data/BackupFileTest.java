@@ -8,8 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.sun.net.httpserver.HttpServer;
 import io.gridfold.api.Service;
 import io.gridfold.input.BackupWriter;
-import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
+import io.gridfold.reading.Unrestored;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -67,7 +67,7 @@ class BackupFileTest {
   private static byte[] stream(long cut, long lostAt) {
     var dataset =
         new Service.DatasetInfo(
-            "speed", 0, 0, Tags.parse("class:car"), Map.of(), Periods.NONE, lostAt);
+            "speed", 0, 0, Tags.parse("class:car"), Map.of(), Unrestored.NONE, lostAt);
     var writer =
         new BackupWriter(
             new Service.Catalog(cut, List.of(dataset), Map.of("speed", 1), Map.of(1L, 7L)));

@@ -7,6 +7,8 @@ import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,11 +36,7 @@ class UnfinishedRestoreIT {
 
   @Test
   void onlyTheTimesThatItLacksAreRefusedUntilTheyAreLoadedOrGivenUp() throws Exception {
-    Path object;
-    try (var files = Files.walk(repository)) {
-      object =
-          files.filter(file -> file.toString().contains("2020-01/02T00")).findAny().orElseThrow();
-    }
+    Path object = secondObject();
     Path away = Files.move(object, dir.resolve("away"));
     for (String name : List.of("mended", "waived")) {
       assertEquals(
@@ -72,6 +70,78 @@ class UnfinishedRestoreIT {
         .build()
         .request("DELETE", "/v1/datasets/waived/restore", null);
     assertEquals(2, cluster.totals(0, "waived").get("count").asInt());
+  }
+
+  @Test
+  void aFeedsDatasetIsMarkedTooAndOnlyThatBackupEndsIt() throws Exception {
+    Path object = secondObject();
+    Path away = Files.move(object, dir.resolve("away"));
+    try (var next = TestCluster.start(dir.resolve("new"), 1)) {
+      next.write(0, "speed", Samples.csv(0, 1));
+      assertEquals(
+          1, Gridfold.run("restore", repository, "--merge", "--url", next.urls()).status());
+      assertRefuses(next, "speed");
+
+      Path file = dir.resolve("half.backup");
+      Gridfold.run("backup", file, "--url", next.urls()).succeeded();
+      Gridfold.run("restore", file, "--merge", "--url", next.urls()).succeeded();
+      assertRefuses(next, "speed");
+      assertTrue(
+          Gridfold.run("restore", file, "--as=half", "--url", next.urls())
+              .err()
+              .contains("still refuses"));
+      assertRefuses(next, "half");
+
+      Files.move(away, object);
+      Gridfold.run("backup", "--to", repository, "--url", next.urls()).succeeded();
+      Gridfold.run("restore", repository, "--merge", "--url", next.urls()).succeeded();
+      Gridfold.run("restore", repository, "--dataset=speed", "--as=whole", "--url", next.urls())
+          .succeeded();
+      for (String name : List.of("speed", "whole")) {
+        assertEquals(4, next.totals(0, name).get("count").asInt());
+      }
+    }
+  }
+
+  @Test
+  void aMergeIntoTheSavedDatasetItselfRefusesNothing() throws Exception {
+    Files.delete(secondObject());
+    assertEquals(
+        1, Gridfold.run("restore", repository, "--merge", "--url", cluster.urls()).status());
+    assertEquals(3, cluster.totals(0, "speed").get("count").asInt());
+  }
+
+  @Test
+  void aStartThatMovesWithTheClockLeavesNoMark() throws Exception {
+    cluster.write(0, "late", Samples.HEADER + "a,2021-01-01T00:59:00Z,1,2,3\n");
+    Gridfold.run("backup", "--to", repository, "--url", cluster.urls()).succeeded();
+    String from =
+        "--from=now-"
+            + Duration.between(Instant.parse("2021-01-01T00:01:00Z"), Instant.now()).toSeconds()
+            + "s";
+    Object[] restore = {
+      "restore", repository, "--dataset=late", "--as=back", "--merge", from, "--url", cluster.urls()
+    };
+    Path folder = repository.resolve("readings/late");
+    Path away = Files.move(folder, dir.resolve("away"));
+    assertEquals(1, Gridfold.run(restore).status());
+    assertRefuses(cluster, "back");
+    Files.move(away, folder);
+    Gridfold.run(restore).succeeded();
+    assertEquals(1, cluster.totals(0, "back").get("count").asInt());
+  }
+
+  private static void assertRefuses(TestCluster some, String dataset) throws Exception {
+    assertEquals(503, some.get(0, "/v1/datasets/" + dataset + "/aggregate").statusCode());
+  }
+
+  private Path secondObject() throws Exception {
+    try (var files = Files.walk(repository)) {
+      return files
+          .filter(file -> file.toString().contains("2020-01/02T00"))
+          .findAny()
+          .orElseThrow();
+    }
   }
 
   @Test

@@ -219,6 +219,17 @@ class BackupRunTest {
   }
 
   @Test
+  void aFolderThatIsMovedAndLinkedBackIsNotGivenUp() throws IOException {
+    write(0, 5);
+    backUp(Long.MAX_VALUE);
+    horizonMillis = HOUR;
+    Path folder = dir.resolve("readings/speed");
+    Files.createSymbolicLink(folder, Files.move(folder, dir.resolve("elsewhere")));
+    begin().run(order(Long.MAX_VALUE, true), operator);
+    assertEquals(Set.of(1L, 2L), restore());
+  }
+
+  @Test
   void oneOfTwoRunsWins() throws IOException {
     write(0, 1);
     BackupRun slow = begin();

@@ -6,10 +6,10 @@ import io.gridfold.api.Service;
 import io.gridfold.client.Refused;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.reading.Hours;
-import io.gridfold.reading.Periods;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tag;
 import io.gridfold.reading.Tags;
+import io.gridfold.reading.Unrestored;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
@@ -212,7 +212,7 @@ final class MadeUpCluster {
               data.horizonMillis(),
               data.tags,
               data.fallen,
-              Periods.NONE,
+              Unrestored.NONE,
               data.lostAt));
       ids.put(name, data.id);
     });
