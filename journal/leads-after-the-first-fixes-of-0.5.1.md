@@ -21,4 +21,5 @@ These leads come from reading, unless they say otherwise. None has a test.
 
 ## Backups
 
-- `FileReadings` opens its file again after the check. Of two runs of `backup FILE`, the older may replace the newer.
+- If the newest manifest is lost, or deleted as advised, the next backup deletes its objects. They may have readings that have expired since.
+- Folders from before a dataset's first backup are tied to its series only by shared readings. If that dataset is deleted first, a plain restore still has it.

@@ -1,4 +1,4 @@
-# Open: a dataset answers while it is only partly restored
+# A dataset answers while it is only partly restored
 
 **Found by** the list of known limits.
 
@@ -6,7 +6,18 @@
 
 **Cause.** A restore is a series of ordinary writes, so the cluster does not know that more are due.
 
-**Not attempted.** A fix needs a time in the ledger, for each dataset, before which queries get 503; a command that lowers it as the restore goes on; and one by which the operator accepts a restore that cannot finish.
-The commands' counts may also include a reading twice. The cluster's answers do not.
+**Fix.** The ledger keeps, for each dataset, the periods that a restore has yet to load, and queries and exports that meet them get 503. A new dataset is born with them.
+They are periods and not one time, and objects now know their last reading's time, so neither the present hour nor one reading from the future blocks a live feed's queries.
 
-**Tests.** `known-issues/unfinished-restore-answers.py` is expected to fail.
+**What failed.** At first only a new dataset was marked, and any restore ended the marks of the times that it was asked for. An independent test then showed four faults:
+
+| script | now |
+| --- | --- |
+| `restore-beside-feed-answers-too-few` | a merge marks too, unless the dataset has had those very readings |
+| `other-restore-ends-unfinished-one` | a mark names its source, and only a restore that reaches those cuts ends it |
+| `backup-of-unfinished-restore-looks-whole` | files and manifests carry the marks |
+| `resumed-restore-refuses-for-ever`, with `--from now-1d` | a run with the same `--from` also ends the times that have left its window |
+
+**Cost.** Those queries wait for the restore, also in a live dataset into which another's backup is merged. Each dataset takes an admin command every 5 s while it loads. A restore that is given up needs `DELETE /v1/datasets/NAME/restore`.
+
+**Tests.** Three tests of `UnfinishedRestoreIT` fail without these fixes. `RestoreStepsTest` covers several nodes and restarts. `known-issues/unfinished-restore-answers.py` and the four scripts hold.
