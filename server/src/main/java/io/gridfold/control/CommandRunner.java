@@ -73,7 +73,7 @@ final class CommandRunner implements Policy {
       draft.commandCut = draft.cut;
     }
     expiring.clear();
-    Clocks clocks = Clocks.read(draft.map, heartbeats);
+    Clocks clocks = Clocks.read(context, heartbeats);
     // Its sender repeats it, by when a new leader will have heard the clocks.
     commands
         .values()
