@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.control.ControlMessage.TellSeen;
+import io.gridfold.identity.IdentityMessage.WhoAreYou;
+import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.sim.cluster.Growing;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.SimDisk;
@@ -139,20 +141,53 @@ final class GrowthTest {
     assertTrue(stops.getFirst().contains("lost its newest entries"), stops::toString);
   }
 
-  /** Its options are as old as its folder, so it has nobody to ask. */
-  @Test
-  void aWholeMachineFromBeforeTheGrowthStopsAnsweringOnceTheOthersReachIt() {
+  /**
+   * Its options are as old as its folder, so it has nobody to ask. Without the voters' calls it
+   * begins a fork, and then only the entries that they pass on can tell it.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWholeMachineFromBeforeTheGrowthStopsAnsweringOnceTheOthersReachIt(boolean called) {
     List<Member> joiners = grow();
     write();
+    // A voter that still has the earlier process as a follower sends such a message.
+    var entries = new Entries(0, scene.status().cut() + 1, List.of());
+    scene
+        .world
+        .network()
+        .setWrapper(
+            (_, message) -> !called && message.equals(WhoAreYou.TO_FOUNDER) ? entries : message);
     scene.rig.cluster().unwatch(founder);
-    founder.host().disk().allowStops(_ -> {});
+    var stops = new ArrayList<String>();
+    founder.host().disk().allowStops(stops::add);
     founder.setSeeds(List.of());
     putBack(whileAlone, true);
+    if (!called) {
+      scene.world.network().isolate(List.of(founder.host()));
+      scene.world.runFor(10 * SECONDS);
+      scene.world.network().heal();
+    }
     scene.world.runFor(5 * SECONDS);
     assertRefuse(List.of(founder));
+    assertTrue(stops.toString().contains("lost its newest entries"), stops::toString);
     scene.write(joiners.getFirst(), scene.newReadings(5));
     joiners.forEach(scene::export);
     scene.rig.history().check();
+  }
+
+  /** Nothing else in its folder shows what they told it. */
+  @Test
+  void itStaysStoppedThoughTheyNeverReachItAgain() {
+    grow();
+    write();
+    var stops = new ArrayList<String>();
+    scene.rig.cluster().unwatch(founder);
+    founder.host().disk().allowStops(stops::add);
+    founder.setSeeds(List.of());
+    putBack(whileAlone, true);
+    assertTrue(scene.world.runUntil(() -> !stops.isEmpty(), 20 * SECONDS));
+    scene.world.network().isolate(List.of(founder.host()));
+    assertRefuse(List.of(founder));
   }
 
   @ParameterizedTest

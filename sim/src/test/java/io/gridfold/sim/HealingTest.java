@@ -139,8 +139,16 @@ class HealingTest {
     var exports = new ArrayList<CompletableFuture<Export>>();
     for (int i = 0; i < 40; i++) {
       for (int row = 0; row < 20; row++) {
+        long seals = world.meters().count("gridfold_seals_total");
         write(rig, node, Outcome.IGNORE);
-        world.runFor(SECONDS / 50);
+        if (world.runUntil(
+            () -> world.meters().count("gridfold_seals_total") > seals, SECONDS / 50)) {
+          // Only now do the exports alone have those rows, and want them on the disk.
+          node.host().disk().fill(0);
+          world.runFor(SECONDS);
+          node.host().disk().makeRoom();
+          world.runFor(SECONDS);
+        }
       }
       exports.add(node.service().orElseThrow().exportAll());
     }

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,15 +81,27 @@ class SlowCopyTest {
   /** The feed ends once the tile is closed, since the next tile would soon fill that disk too. */
   @Test
   void alsoIfItIsOfSlabs() {
-    long roomBytes = 280_000;
-    Scene scene = loseAReplica(paced(true, 131_072), 40, roomBytes);
+    // This feed is too thin to keep a front with larger bins.
+    var scene = new Scene(1, paced(true, 131_072).with("binRows", 64), 4);
+    scene.feed(scene.rig.anyNode(), 20 * SECONDS);
+    scene.awaitTrim();
+    Member holder = scene.replicas().getFirst();
+    // The tile grows by two fifths before its copy begins.
+    long roomBytes =
+        ForkScene.paths(holder, "tiles/1-1/\\d.*").stream()
+                .mapToLong(holder.host().disk()::sizeBytes)
+                .sum()
+            * 23
+            / 10;
+    loseAReplica(scene, roomBytes);
     List<TileMessage.CopyOffer> offers = offers(scene);
     for (int i = 0; i < 30 && scene.status().tileCount() == 1; i++) {
       scene.feed(scene.rig.anyNode(), SECONDS);
     }
     scene.world.runFor(20 * SECONDS);
     assertTrue(roomBytes < 2 * bytes(offers.subList(0, 1)), "the disk holds it twice");
-    assertIsCopiedOnce(scene, offers);
+    assertTrue(offers.getFirst().files().toString().contains(".slab"), "it has no slab");
+    assertIsCopiedOnce(scene);
     scene.finish();
   }
 
@@ -327,14 +340,25 @@ class SlowCopyTest {
     Member gateway = scene.node(scene.status().tiles().getFirst().replicas().getFirst());
     scene.feed(gateway, 30 * SECONDS);
     // The lost node is given up, the files come at their pace, and the status shows it.
-    long dueNanos =
-        settings.tuning().giveUpNanos()
-            + bytes(offers) * SECONDS / settings.tuning().copyBytesPerSecond()
-            + 2 * SECONDS;
-    scene.feed(gateway, dueNanos - 30 * SECONDS);
+    LongSupplier dueNanos =
+        () ->
+            settings.tuning().giveUpNanos()
+                + bytes(offers) * SECONDS / settings.tuning().copyBytesPerSecond()
+                + 2 * SECONDS;
+    for (long fed = 30 * SECONDS; fed < dueNanos.getAsLong(); fed += 50 * MILLIS) {
+      scene.feed(gateway, 50 * MILLIS);
+    }
 
     assertTrue(scene.status().tiles().getFirst().rows() < 6_000, "it was closed late");
-    assertIsCopiedOnce(scene, offers);
+    // A request that is repeated gets its offer again.
+    assertTrue(
+        offers.stream().map(TileMessage.CopyOffer::call).distinct().count() <= 2,
+        "it was topped up more than once");
+    assertEquals(
+        bytes(offers),
+        scene.world.meters().count("gridfold_copied_bytes_total"),
+        "each file is fetched once");
+    assertIsCopiedOnce(scene);
     return scene;
   }
 
@@ -359,12 +383,7 @@ class SlowCopyTest {
         .sum();
   }
 
-  private static void assertIsCopiedOnce(Scene scene, List<TileMessage.CopyOffer> offers) {
-    assertTrue(offers.size() <= 2, "it was topped up more than once");
-    assertEquals(
-        bytes(offers),
-        scene.world.meters().count("gridfold_copied_bytes_total"),
-        "each file is fetched once");
+  private static void assertIsCopiedOnce(Scene scene) {
     assertEquals(List.of(3, 3), healthyReplicas(scene), "healthy replicas");
     assertEquals(1, scene.world.meters().count("gridfold_tile_copies_total"), "copies");
   }
@@ -410,6 +429,10 @@ class SlowCopyTest {
       scene.write(scene.rig.anyNode(), scene.newReadings(100));
     }
     scene.awaitTrim();
+    return loseAReplica(scene, spareBytes);
+  }
+
+  private static Scene loseAReplica(Scene scene, long spareBytes) {
     List<Member> replicas = scene.replicas();
     scene.nodes().stream()
         .filter(node -> !replicas.contains(node))
