@@ -65,10 +65,11 @@ spec:
       initContainers:
         - name: own-voucher-folder
           image: gridfold:0.5.1
-          command: [chown, "8400:8400", /run/gridfold]
+          command: [chown, "8400:8400", /run/gridfold, /var/cache/gridfold/vouchers]
           securityContext: { runAsUser: 0 }
           volumeMounts:
             - { name: voucher, mountPath: /run/gridfold }
+            - { name: voucher-copy, mountPath: /var/cache/gridfold/vouchers }
       containers:
         - name: node
           image: gridfold:0.5.1
@@ -114,11 +115,15 @@ spec:
           volumeMounts:
             - { name: data, mountPath: /var/lib/gridfold }
             - { name: voucher, mountPath: /run/gridfold }
+            - { name: voucher-copy, mountPath: /var/cache/gridfold/vouchers }
             - { name: security, mountPath: /etc/gridfold/security, readOnly: true }
       volumes:
         # The host's /run is in memory, and outlasts a pod.
         - name: voucher
           hostPath: { path: /run/gridfold-pods, type: DirectoryOrCreate }
+        # This outlasts a reboot of the host too.
+        - name: voucher-copy
+          hostPath: { path: /var/cache/gridfold-pods, type: DirectoryOrCreate }
         - name: security
           secret:
             secretName: gridfold

@@ -16,10 +16,13 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Builds the outside world of a node process. Its threads run until the process ends. */
 public final class RealEnv {
 
+  private static final Logger LOG = LoggerFactory.getLogger(RealEnv.class);
   private static final long SAMPLE_NANOS = 500 * MILLIS;
 
   /** The addresses of a mapping are freed only by a collection. */
@@ -66,6 +69,9 @@ public final class RealEnv {
       var copy = new VoucherCopy(voucher, Path.of(cache), folder, owner);
       copy.load();
       new NettyLoop("voucher").every(COPY_VOUCHER_NANOS, copy::save);
+    } else if (!"off".equals(System.getenv("GRIDFOLD_CACHE"))) {
+      LOG.warn(
+          "This node can keep no copy of its voucher, so after a reboot an old or unmounted volume may go unnoticed. Set GRIDFOLD_CACHE to a folder that only its user may write to.");
     }
     return voucher;
   }
