@@ -37,12 +37,21 @@ final class AdminCut {
     return status == 409 || status == 428;
   }
 
-  /** Takes the reply of a node of the client's own cluster. */
+  /**
+   * Takes the reply of a node of the client's own cluster. A fresh one with a lower cut than its
+   * request had shows that older folders have been put back.
+   */
   void learn(HttpResponse<?> reply) {
+    boolean fresh =
+        reply.statusCode() == 428
+            || (reply.statusCode() == 200 && reply.request().method().equals("POST"));
+    long sent = reply.request().headers().firstValueAsLong(HEADER).orElse(-1);
     reply
         .headers()
         .firstValueAsLong(HEADER)
-        .ifPresent(cut -> seen.accumulateAndGet(cut, Math::max));
+        .ifPresent(cut ->
+            seen.updateAndGet(
+                last -> fresh && cut < sent && last == sent ? cut : Math.max(last, cut)));
   }
 
   void addTo(HttpRequest.Builder request) {

@@ -142,6 +142,25 @@ class GridfoldTest {
     assertEquals(List.of("5", "6", "6", "9"), sent.subList(1, sent.size()));
   }
 
+  @Test
+  void aClientFollowsAClusterThatHasGoneBack() throws IOException {
+    var adminCut = new AtomicInteger(500);
+    StubNode.Script guarded =
+        (exchange, request) -> {
+          String seen = exchange.getRequestHeaders().getFirst("Gridfold-Admin-Cut");
+          exchange.getResponseHeaders().add("Gridfold-Admin-Cut", adminCut.toString());
+          boolean ahead =
+              exchange.getRequestMethod().equals("DELETE")
+                  && Integer.parseInt(seen) > adminCut.get();
+          (ahead ? reply(428, "{}") : ACCEPT).answer(exchange, request);
+        };
+    Gridfold client = cluster(guarded).build();
+    nodes.get(0).readiness = guarded;
+    client.write("speed", List.of(READING));
+    adminCut.set(9);
+    assertEquals(7, client.request("DELETE", "/v1/datasets/speed", null).get("cut").asInt());
+  }
+
   /** A starting node names admin cut 0 until it has caught up, which a fresh answer waits for. */
   @Test
   void aDeletionThatBeginsAtAStartingNodeIsNotOvertaken() throws IOException {

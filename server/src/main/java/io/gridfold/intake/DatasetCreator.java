@@ -47,6 +47,10 @@ final class DatasetCreator {
 
   void createFor(Write write) {
     String name = write.dataset();
+    if (!write.mayBeAdded() && commands.isAheadOfDeletion(name, write.sending())) {
+      context.freshness().fresh(_ -> refuseIfStillAhead(write));
+      return;
+    }
     List<Write> waiting = awaitingDataset.computeIfAbsent(name, _ -> new ArrayList<>());
     waiting.add(write);
     if (waiting.size() == 1) {
@@ -68,6 +72,19 @@ final class DatasetCreator {
                 retry.run();
               });
       commands.createIfMissing(name, places(write.rows()), write.sending(), created);
+    }
+  }
+
+  private void refuseIfStillAhead(Write write) {
+    if (commands.isAheadOfDeletion(write.dataset(), write.sending())) {
+      write
+          .done()
+          .completeExceptionally(
+              new Refusal(
+                  Reason.ADMIN_CUT_REQUIRED,
+                  "the dataset has been deleted, and the request's Gridfold-Admin-Cut is higher than the cluster's; if it still stands, send it again with this reply's"));
+    } else {
+      release(List.of(write));
     }
   }
 

@@ -186,6 +186,16 @@ public final class AdminCommands {
         || isConnectionOlder(dataset, sending);
   }
 
+  /**
+   * Whether a write to a deleted dataset names a cut that this node has not reached. After a fresh
+   * round, that is one of a history which was lost, and it dates nothing.
+   */
+  public boolean isAheadOfDeletion(String dataset, Sending sending) {
+    return sending.namesCut()
+        && sending.adminCut() > context.view().cut()
+        && reopenings.has(dataset);
+  }
+
   /** A partition may hold a request up for minutes, but it is no older than its connection. */
   private boolean isConnectionOlder(String dataset, Sending sending) {
     return !sending.namesCut() && reopenings.lastCut(dataset) > sending.connectionCut();

@@ -57,6 +57,11 @@ final class Reopenings {
     return namedCuts.getOrDefault(dataset.id(), othersCut);
   }
 
+  /** Whether this node has seen the very command. */
+  boolean has(String dataset) {
+    return cuts.containsKey(dataset);
+  }
+
   long lastCut(String dataset) {
     return cuts.getOrDefault(dataset, othersCut);
   }

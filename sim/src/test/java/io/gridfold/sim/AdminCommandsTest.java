@@ -499,6 +499,16 @@ class AdminCommandsTest {
   }
 
   @Test
+  void aWriteThatNamesACutYetToComeRemakesNoDataset() {
+    await(quick, node -> naming(node).delete("noise")).join();
+    var late = await(quick, node -> node.sentAfter(1_000_000).write("noise", oneRow()));
+    assertEquals(List.of(), datasetsLater());
+    assertEquals(Refusal.Reason.ADMIN_CUT_REQUIRED, ((Refusal) late.exceptionNow()).reason());
+    await(quick, node -> node.sentAfter(1_000_000).write("ozone", oneRow())).join();
+    await(quick, node -> naming(node).write("noise", oneRow())).join();
+  }
+
+  @Test
   void whatComesByAConnectionFromBeforeADeletionDoesNotUndoIt() {
     var old =
         new Sending(
