@@ -22,13 +22,12 @@ public final class MisspeltTags {
   /** So much of a request is searched for keys. */
   public static final int HEAD_BYTES = 16_384;
 
-  /** Most numbers may be angles, and short names such as cog and sog differ by a letter. */
-  private static final int LEAST_LETTERS_OF_ANGLE = 6;
-
   private static final int MOST_TRIED_KEYS = 4;
+  private static final Pattern INNER_LETTER = Pattern.compile("(?<=[A-Za-z])[a-z](?=[a-z])");
 
   /** In JSON or line protocol. */
-  private static final Pattern KEY = Pattern.compile("[\", ]([^\\s\",=]{1,256}+)(?:\"\\s*+:|=)");
+  private static final Pattern KEY =
+      Pattern.compile("\"([^\"\n]{1,256}+)\"\\s*+:|[, ]((?:\\\\.|[^\\s\",=]){1,256}+)=");
 
   private MisspeltTags() {}
 
@@ -63,7 +62,11 @@ public final class MisspeltTags {
   public static void refuseKeys(
       InputFormat format, InputOptions options, NamedTags named, byte[] head) {
     List<String> keys =
-        KEY.matcher(new String(head, UTF_8)).results().map(key -> key.group(1)).distinct().toList();
+        KEY.matcher(new String(head, UTF_8))
+            .results()
+            .map(key -> key.group(1) != null ? key.group(1) : key.group(2).replace("\\ ", " "))
+            .distinct()
+            .toList();
     for (int fields = named.unfound(); fields != 0; fields &= fields - 1) {
       Field field = Field.first(fields);
       Tag tag = options.tags().list().get(field.tag());
@@ -89,7 +92,7 @@ public final class MisspeltTags {
     List<String> steps =
         key.contains(".") ? List.of(wanted) : List.of(wanted.split("\\.", Input.MAX_JSON_DEPTH));
     return IntStream.range(0, steps.size())
-        .filter(at -> isNear(tag, steps.get(at), key, wanted.length()))
+        .filter(at -> isNear(tag, steps.get(at), key))
         .mapToObj(at -> {
           var path = new ArrayList<>(steps);
           path.set(at, key);
@@ -116,15 +119,12 @@ public final class MisspeltTags {
     return filled[0];
   }
 
+  /**
+   * Whether they differ by at most one letter that is added, dropped, changed or swapped. Most
+   * numbers may be angles, so the slips that make other words, as cog and sog or dir and wdir, do
+   * not count for those.
+   */
   private static boolean isNear(Tag tag, String wanted, String found) {
-    return isNear(tag, wanted, found, wanted.length());
-  }
-
-  /** Whether they differ by at most one letter that is added, dropped, changed or swapped. */
-  private static boolean isNear(Tag tag, String wanted, String found, int pathChars) {
-    if (tag.isAngle() && Math.max(pathChars, found.length()) < LEAST_LETTERS_OF_ANGLE) {
-      return false;
-    }
     String one = lettersAndDigits(wanted);
     String other = lettersAndDigits(found);
     int shorter = Math.min(one.length(), other.length());
@@ -140,9 +140,22 @@ public final class MisspeltTags {
     String was = one.substring(start, one.length() - end);
     String is = other.substring(start, other.length() - end);
     boolean swapped = was.length() == 2 && was.contentEquals(new StringBuilder(is).reverse());
+    if (tag.isAngle() && !swapped && !one.equals(other)) {
+      return lacksInnerLetter(wanted, found) || lacksInnerLetter(found, wanted);
+    }
     return shorter > 1
         && (was + is).chars().allMatch(Character::isLetter)
         && (swapped || Math.max(was.length(), is.length()) <= 1);
+  }
+
+  private static boolean lacksInnerLetter(String shorter, String longer) {
+    return longer.length() == shorter.length() + 1
+        && INNER_LETTER
+            .matcher(longer)
+            .results()
+            .anyMatch(letter ->
+                shorter.equalsIgnoreCase(
+                    longer.substring(0, letter.start()) + longer.substring(letter.end())));
   }
 
   private static String lettersAndDigits(String name) {

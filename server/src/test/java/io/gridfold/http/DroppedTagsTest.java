@@ -24,10 +24,11 @@ class DroppedTagsTest {
 
   @Test
   void anOptionThatMisspellsATagsKeyIsRefused() {
-    for (String slip : new String[] {"baering", "Baring", "bearings", "beering"}) {
+    for (String slip : new String[] {"baering", "Baring", "bearring"}) {
       json("tag.heading=" + slip, "\"bearing\": 0").refused(400, "tag.heading=bearing,");
     }
     json("tag.heading=gsp.bearing", "\"gps\": {\"bearing\": 0}").refused(400, "=gps.bearing");
+    json("tag.lane=Lane%20Nmae", "\"Lane Name\": \"left\"").refused(400, "=Lane Name");
     json("tag.lane=lane_id", "\"laneId\": \"left\"").refused(400, "tag.lane=laneId");
     String line = "m,id=a lat=1,lon=2,speed=3,bearing=4i 1767600000000000000";
     node.send("POST", "/api/v2/write?bucket=speed&tag.heading=baering", line)
@@ -42,6 +43,10 @@ class DroppedTagsTest {
 
   @Test
   void aRequestMayLackARareTagBesideOtherKeys() {
+    assertEquals(200, json("tag.heading=gps.cog", "\"gps\": {\"sog\": 5}").status());
+    assertEquals(200, json("tag.heading=gps_dir", "\"gps_wdir\": 5").status());
+    assertEquals(200, json("tag.heading=heading", "\"heating\": 1, \"headingM\": 5").status());
+    assertEquals(200, write(COLUMNS + "heating", "text/csv", ROW + "1\n").status());
     assertEquals(200, json("tag.heading=bearing", "\"accuracy\": 5").status());
     assertEquals(200, json("tag.heading=bearing", "\"bearing2\": 5").status());
     assertEquals(200, json("tag.heading=bearing", "\"wind\": {\"bearing\": 5}").status());

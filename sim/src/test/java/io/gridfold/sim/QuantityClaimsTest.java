@@ -76,8 +76,8 @@ class QuantityClaimsTest {
     await(one.claimQuantity("fleet", "coolant")).join();
     await(one.claimQuantity("fleet", "cars")).join();
     await(other.claimQuantity("fleet", "trucks")).join();
-    for (int minute = 0; minute < 10; minute++) {
-      world.runFor(60 * SECONDS);
+    for (int minute = 0; minute < 10; minute += 5) {
+      world.runFor(300 * SECONDS);
       await(one.claimQuantity("fleet", "cars")).join();
     }
     assertRefused(other.claimQuantity("fleet", "ozone"));

@@ -122,7 +122,9 @@ final class TagCheck {
   private static boolean mayBeOfFeed(Rows rows) {
     var order = new ExportSeal.Check(Tags.NONE);
     order.add(rows);
+    // Sorting by sensor also puts the first one's readings in order of time.
     return !order.isUnchanged()
+        && IntStream.range(1, rows.size()).anyMatch(row -> !rows.sensor(row).equals(rows.sensor(0)))
         && IntStream.range(1, rows.size())
             .allMatch(row -> rows.timeMillis()[row - 1] <= rows.timeMillis()[row]);
   }

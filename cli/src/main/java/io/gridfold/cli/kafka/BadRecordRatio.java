@@ -111,6 +111,11 @@ final class BadRecordRatio {
                 Progress.count(bad, "bad record"), Progress.count(good, "good one"), firstCause));
   }
 
+  /** Whether the latest records have expired, though they may be too few to stop the run. */
+  boolean mayBeTurning() {
+    return !keepsGoing && liveExpired > 0;
+  }
+
   /** Whether enough records were read to show that the options are right. */
   boolean hasWorked() {
     return !isMostlyBad();

@@ -65,7 +65,9 @@ record Subscription(
       last |= stopping.getAsBoolean();
       if (!badRatio.isNearlyAll(group.hasRead())) {
         sink.keepBadRecords();
-        if (!sink.holdsRecords()) {
+        // Members that run to the end wait for each other's commits.
+        boolean waits = badRatio.mayBeTurning() && !last && end == null;
+        if (!sink.holdsRecords() && !waits) {
           offsets.commit();
         }
         last &= stopping.getAsBoolean() || offsets.isAllCommitted();

@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -99,7 +101,13 @@ class KeptTagsIT {
         String.join(
             "\n", run("export", "source", "--format=ndjson").succeeded().lines().sorted().toList());
     String tiny = run("export", "source", "--sensor=v1").succeeded();
-    for (String text : List.of(sorted, tiny)) {
+    String track =
+        IntStream.range(0, 500)
+            .mapToObj("a,2021-01-05T08:00:00.%03dZ,52.5,13.4,1,truck,273\n"::formatted)
+            .collect(Collectors.joining());
+    String bySensor = Trucks.csv(0) + track + track.replace("a,", "b,");
+    cluster.write(0, "source", bySensor);
+    for (String text : List.of(sorted, tiny, bySensor)) {
       Path file = Files.writeString(dir.resolve("unsealed"), text);
       assertFails("class, heading", run("import", "unsealed", file));
       assertFails(

@@ -204,9 +204,11 @@ class KafkaDatasetsIT extends KafkaFixture {
   void aFeedThatTurnsExpiredIsNotCommitted() throws Exception {
     Process ingest = followAfterGoodRecords("turned");
     String old = Samples.json(0).replace("1700000000000", "\"1970-01-20T00:00:00Z\"");
+    send("turned", Collections.nCopies(10, old.getBytes(UTF_8)));
+    Gridfold.await("the first few", () -> log("turned").contains("110 records"));
     send("turned", Collections.nCopies(10_000, old.getBytes(UTF_8)));
-    Gridfold.await("its end", () -> !ingest.isAlive() || committed(group("turned")) > 200);
-    assertTrue(committed(group("turned")) <= 200);
+    Gridfold.await("its end", () -> !ingest.isAlive() || committed(group("turned")) > 100);
+    assertEquals(100, committed(group("turned")));
     assertEquals(1, ingest.exitValue());
     assertTrue(log("turned").contains("--time-unit"));
   }
