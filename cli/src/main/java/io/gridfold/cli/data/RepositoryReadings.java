@@ -93,8 +93,8 @@ final class RepositoryReadings implements SavedReadings {
         saved
             .items()
             .forEach(item -> items.add(new Item(choice.nameOf(info.name()), info.tags(), item)));
-        saved.unfit().forEach(RepositoryReadings::sayUnfit);
         sayIfJoined(info.name());
+        saved.unfit().forEach(RepositoryReadings::sayUnfit);
       }
     }
     items.sort(Comparator.comparing(Item::saved, SavedDataset.ORDER));

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a cluster knows of the restores into it. */
 class UnfinishedRestoreIT {
   @TempDir Path dir;
-  private TestCluster cluster;
+  @AutoClose private TestCluster cluster;
   private Path repository;
 
   @BeforeEach

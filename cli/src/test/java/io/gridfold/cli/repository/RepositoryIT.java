@@ -132,6 +132,8 @@ class RepositoryIT {
       assertFails("of the hour from 2016-05-30T09:00:00Z, is damaged", result);
       assertFalse(result.err().contains("are whole"), result.err());
     }
+    assertEquals(503, one.get(0, "/v1/datasets/speed/aggregate").statusCode());
+    change(one, "DELETE", "/v1/datasets/speed/restore", null);
     assertEquals(8 * 360, one.totals(0, "speed").get("count").asLong());
     assertHas("fetched again", ok(backup(three, fleet)));
     ok(restore(fleet, "--dry-run", "--merge"));
