@@ -10,6 +10,8 @@
 
 From level 2 on, each file of the buffer begins with a record that names an entry too, and is judged in the same way, also by `recover`. A checksum of each chunk in the ledger would have changed a layout on the wire.
 
+An independent test found that this stopped a lone node whose damaged log had been accepted, if a file was begun in the lost end. It now sets a file aside and goes on if the ledger counts none of its chunks (`aLoneNodeGoesOnIfTheLedgerCountsNoChunkOfThatFile`).
+
 **What is left.** A file from before the upgrade, or one whose first record is damaged, names no entry.
 
 **Test.** `TwoForksTest.soIsAPartOfAFolder`, whose new case fails without the fix. So do `MixedForksTest.aBuffersFileOfAnotherForkIsInNoAnswer` and `aNodeOfThreeSetsItAsideAndServes`.

@@ -79,7 +79,7 @@ final class LogVoucher {
 
   /** Takes an operator's word that the log is the wanted one. */
   void trust() {
-    voucher.erase(Part.SERVED_LOG);
+    voucher.forgetServedLog();
   }
 
   /** Whether the log has lost something since this machine booted. */

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * A few numbers that a process leaves in its machine's memory for the next one on its folder. No
  * restored disk brings them back, so they tell a restart from a rollback. A reboot erases them, and
  * a reader must allow for any of them to be gone. The process that wrote them has ended. Any thread
- * may call it, and no call blocks.
+ * may call it, and no read or write blocks.
  */
 public interface Voucher {
   int MAX_NUMBERS = 15;
@@ -38,6 +38,13 @@ public interface Voucher {
   /** Whether an earlier process on this folder has, since the boot, left its voucher elsewhere. */
   default boolean wasElsewhere() {
     return false;
+  }
+
+  /**
+   * Takes an operator's word that an older log is the wanted one. This call may block on a disk.
+   */
+  default void forgetServedLog() {
+    erase(Part.SERVED_LOG);
   }
 
   default void erase(Part part) {

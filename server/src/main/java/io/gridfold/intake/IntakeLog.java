@@ -101,6 +101,13 @@ public final class IntakeLog {
             });
   }
 
+  /** Whether the ledger counts a chunk under the key of one in this file. */
+  public boolean hasCommitted(String path) {
+    return files.getOrDefault(path, List.of()).stream()
+        .map(Place::key)
+        .anyMatch(key -> key.index() < context.cuts().progress(key.stream()).length());
+  }
+
   /** Forgets some files that {@link #load} found, which have been moved away since. */
   public void forgetFound(List<String> paths) {
     for (String path : paths) {

@@ -106,7 +106,9 @@ final class FolderCheck {
             .map(TileFolders.Found::folder)
             .findFirst()
             .or(() ->
-                doubtfulIntake ? Optional.of(INTAKE.folder) : doubtfulFiles.stream().findFirst());
+                doubtfulIntake
+                    ? Optional.of(INTAKE.folder)
+                    : doubtfulFiles.stream().filter(log::hasCommitted).findFirst());
     if (!alone && !fits(LEDGER, stamp) && isOfOtherFork(LEDGER)) {
       keeper.disown();
     } else if (unknown.isPresent()) {

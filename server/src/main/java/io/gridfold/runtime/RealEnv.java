@@ -69,7 +69,9 @@ public final class RealEnv {
       var copy = new VoucherCopy(voucher, Path.of(cache), folder, owner);
       copy.load();
       new NettyLoop("voucher").every(COPY_VOUCHER_NANOS, copy::save);
-    } else if (!"off".equals(System.getenv("GRIDFOLD_CACHE"))) {
+      return copy;
+    }
+    if (!"off".equals(System.getenv("GRIDFOLD_CACHE"))) {
       LOG.warn(
           "This node can keep no copy of its voucher, so after a reboot an old or unmounted volume may go unnoticed. Set GRIDFOLD_CACHE to a folder that only its user may write to.");
     }

@@ -22,9 +22,9 @@ import org.slf4j.LoggerFactory;
  * What outlasts a reboot of a {@link Voucher}: the cluster that a folder last served, and how far
  * its log had got some seconds ago. It lies on the machine's own disk, so it shows a data volume
  * that is missing or has gone back. It may be old or gone itself, so it never proves a folder new,
- * and no failure of it stops the node. One thread at a time may call it.
+ * and no failure of it stops the node. One thread at a time may load or save it.
  */
-final class VoucherCopy {
+final class VoucherCopy implements Voucher {
   private static final Logger LOG = LoggerFactory.getLogger(VoucherCopy.class);
 
   /** How long a volume may stay unmounted. */
@@ -93,6 +93,33 @@ final class VoucherCopy {
     } catch (IOException | UncheckedIOException | DamagedFileException | DiskFullException e) {
       warn(e);
     }
+  }
+
+  @Override
+  public void forgetServedLog() {
+    voucher.forgetServedLog();
+    try {
+      if (Files.deleteIfExists(folder.resolve(name))) {
+        new FileDisk(folder).syncFolder("");
+      }
+    } catch (IOException | UncheckedIOException e) {
+      warn(e);
+    }
+  }
+
+  @Override
+  public long[] read(Part part) {
+    return voucher.read(part);
+  }
+
+  @Override
+  public void write(Part part, long... numbers) {
+    voucher.write(part, numbers);
+  }
+
+  @Override
+  public boolean wasElsewhere() {
+    return voucher.wasElsewhere();
   }
 
   private void warn(Exception e) {

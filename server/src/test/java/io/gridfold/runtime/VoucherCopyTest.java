@@ -42,6 +42,13 @@ class VoucherCopyTest {
     assertArrayEquals(new long[0], afterReboot("a").read(Part.CLUSTER));
   }
 
+  @Test
+  void anOperatorsWordEndsTheCopyAtOnce() {
+    serve();
+    new VoucherCopy(Voucher.onHeap(), cache, Path.of("data"), "a").forgetServedLog();
+    assertArrayEquals(new long[0], afterReboot("a").read(Part.SERVED_LOG));
+  }
+
   private void serve() {
     Voucher voucher = Voucher.onHeap();
     for (Part part : Part.values()) {

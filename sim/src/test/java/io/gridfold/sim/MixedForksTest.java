@@ -90,6 +90,18 @@ final class MixedForksTest {
     assertEquals(List.of(), scene.stops);
   }
 
+  /** As after an operator has accepted a log whose end is damaged. */
+  @Test
+  void aLoneNodeGoesOnIfTheLedgerCountsNoChunkOfThatFile() {
+    var scene = new ForkScene(1, 1, Scene.oneTile().with("logFileBytes", 64));
+    Member node = scene.nodes.getFirst();
+    var shorter = scene.copy(scene.nodes).getFirst();
+    scene.write(node, OTHER);
+    scene.write(node, OTHER);
+    putBack(node, "(?!intake/.*log).*", shorter, true);
+    scene.assertServe(scene.nodes);
+  }
+
   @Test
   void aNodeOfThreeSetsItAsideAndServes() {
     var scene = new ForkScene(1, 3);
