@@ -17,7 +17,9 @@
 - A replica counts a sensor's rows in a large section before it gives any, and goes on in small sections if they are too many. Up to a page of them is kept, so a rare sensor is still read once.
 - One point and instant is given in 16 passes, by hash (`tile.Crowd`). The gateway remembers only the last pass.
 
-**Cost.** A sensor with more than a page in a section is read twice, and such a point 16 times. Neither was timed. During the upgrade, a sensor's export that changes from an old replica to a new one may break off.
+**Cost.** A sensor with more than a page in a section is read twice, and such a point 16 times. Neither was timed.
+
+**A fault of the fix.** An independent test broke a sensor's export amid an upgrade, since a new replica divided the section that an old one had begun. The count now waits for the feature level. That has no test in CI, which has no old nodes.
 
 **What is left.** Over eight million rows at one point and instant.
 

@@ -124,7 +124,8 @@ record WriteEndpoint(
 
   private void store(Exchange exchange, WriteRequest write, Parsed parsed) {
     if (parsed.rejected() > 0 && exchange.kept.isInDoubt()) {
-      throw new Refusal.TagsChanged();
+      // The earlier try may have stored the rows that this one would call rejected.
+      throw HttpError.of(new Refusal.TagsChanged());
     }
     Rows rows = parsed.rows();
     CompletableFuture<Service.Written> stored =

@@ -32,8 +32,8 @@ public enum Feature {
   /** A replica may say that a read has failed on a fault in the program. */
   FAILED_READS(2),
 
-  /** A replica gives the rows of one point and instant in passes, by their hashes. */
-  CROWDS_IN_PASSES(2),
+  /** A replica sizes a sensor's sections by its rows, and gives one point and instant in passes. */
+  BOUNDED_SECTIONS(2),
 
   /** The replies of a fresh-cut round say what time it is. */
   TIMED_ROUNDS(2),

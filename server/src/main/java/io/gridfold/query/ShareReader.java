@@ -79,7 +79,7 @@ final class ShareReader {
     this.listener = listener;
     rest = List.of(share.clip());
     node = context.self();
-    crowdsHavePasses = context.map().has(Feature.CROWDS_IN_PASSES);
+    crowdsHavePasses = context.map().has(Feature.BOUNDED_SECTIONS);
   }
 
   /** Takes the replica that has failed least, and among equals one that is least often busy. */

@@ -7,6 +7,7 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Feature;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.store.Scannable;
 import io.gridfold.store.SpilledVersion;
@@ -69,10 +70,11 @@ public final class Scans {
     long lastCall;
     ScanPage page = ScanPage.lost(0, Outcome.ABSENT);
 
-    Paging(Scannable version, ScanStart start) {
+    Paging(Scannable version, ScanStart start, boolean mayProbe) {
       this.version = version;
       mayBeginAgain = !start.scan().mayRepeat();
-      cursor = new SectionCursor(version, start.scan(), start.boxes(), start.sectionRows());
+      cursor =
+          new SectionCursor(version, start.scan(), start.boxes(), start.sectionRows(), mayProbe);
     }
   }
 
@@ -183,7 +185,7 @@ public final class Scans {
       }
       countCursor(held, true);
       held.lastCursor = ask.cursor();
-      held.paging = new Paging(version, start);
+      held.paging = new Paging(version, start, context.map().has(Feature.BOUNDED_SECTIONS));
     }
     return outcome;
   }

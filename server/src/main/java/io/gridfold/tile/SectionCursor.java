@@ -47,12 +47,13 @@ final class SectionCursor {
   private @Nullable Probe probe;
   private TileVersion.@Nullable Cursor section;
 
-  SectionCursor(Scannable version, Scan scan, List<Box> boxes, long sectionRows) {
+  /** It {@code mayProbe} only if all replicas do, since they must find the same sections. */
+  SectionCursor(Scannable version, Scan scan, List<Box> boxes, long sectionRows, boolean mayProbe) {
     this.version = version;
     this.scan = scan;
     this.sectionRows = sectionRows;
     rest = new ArrayDeque<>(boxes);
-    probes = scan.sensor() != null;
+    probes = mayProbe && scan.sensor() != null;
     mostGiven = Math.max(sectionRows / SENSORS_ROWS_ONE_IN, FEW_ROWS);
   }
 

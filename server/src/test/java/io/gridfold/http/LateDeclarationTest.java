@@ -48,6 +48,15 @@ class LateDeclarationTest {
     declareAmid(() -> write("entry=up")).refused(503, "tags have just changed");
   }
 
+  @Test
+  void norAreItsRowsCalledRejected() throws InterruptedException {
+    node.service.doubtedCut = 1;
+    String rows = "sensor,time,lat,lon,value,entry\na,1767600000000,52.5,13.4,30,up\n";
+    declareAmid(() ->
+            node.send("POST", TURNS + "readings?on_error=skip", rows, "Content-Type", "text/csv"))
+        .refused(503, "tags have just changed");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"aggregate?", "grid?bbox=13,52,14,53&", "readings?"})
   void aQueryByAnOlderTagIsAnswered(String path) throws InterruptedException {
