@@ -1,4 +1,4 @@
-"""Legal requests must not end a node. A POST's windows are built before its body comes, and no lease covers them.
+"""Legal requests must not end a node. A POST must hold no windows while it waits for its body.
 
 Each client asks for a week of ten-minute windows in one circle, and its body follows its head by some seconds.
 The control asks for one window.
@@ -36,8 +36,10 @@ def trial() -> Verdict:
         with contextlib.suppress(OSError):
             got[client.recv(12)[9:].decode() or "nothing"] += 1
     time.sleep(2)
-    ended = not node.alive() and "OutOfMemory" in node.log.read_text()
-    return ended, f"the node {'ran out of heap and exited' if ended else 'runs'}; {len(clients)} clients got {dict(got)}"
+    served = node.alive() and got["200"] + got["429"] + got["503"] == CLIENTS
+    if served:
+        node.must("POST", path, BODY.decode())
+    return not served, f"the node {'runs' if node.alive() else 'has exited'}; {len(clients)} clients got {dict(got)}"
 
 
 run(trial)
