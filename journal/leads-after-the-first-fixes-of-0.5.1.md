@@ -21,5 +21,5 @@ These leads come from reading, unless they say otherwise. None has a test.
 
 ## Backups
 
-- If the newest manifest is lost, or deleted as advised, the next backup deletes its objects. They may have readings that have expired since.
+- If the newest manifest is lost, or deleted as advised, a next backup with another `--parallel` or `--full`, or of another cluster, deletes its objects. They may have readings that have expired since.
 - Folders from before a dataset's first backup are tied to its series only by shared readings. If that dataset is deleted first, a plain restore still has it.

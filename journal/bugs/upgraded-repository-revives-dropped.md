@@ -6,6 +6,9 @@
 
 **Cause.** With no proof that the dataset had had them, the older series rightly kept those readings. But it also loaded them.
 
-**Fix.** When the horizon of a series' kin falls, the times that it had passed since the tie are set aside, unless `--keep` covers them. They stay in the repository.
+**Fix.** The times that the horizon of a series' kin has passed since the tie are set aside, unless `--keep` covers them. They stay in the repository.
+
+**What failed.** An independent test broke the first version twice. It waited until the horizon fell, so a copy with no retention, or the next cluster, still revived them (`norDoesACopyWithNoRetention`).
+And it took in the hour that held the horizon at the tie, and so hid 833 readings that no dataset had dropped (`aLongerRetentionHidesNothingOfTheHourThatARestoreLoadedInPart`). Both tests fail on that version. That one hour now errs towards coming back. They stay in the repository.
 
 **Tests.** `ArchiveTest.aLongerRetentionRevivesNothingOfAnUnprovenRestoreAndLosesNothing` fails without the fix. `BackupModelTest` has the promise too, but its 300 seeds did not reach this. The script holds in both forms.

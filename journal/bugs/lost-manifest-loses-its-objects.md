@@ -1,0 +1,11 @@
+# The backup after a lost manifest deleted that one's objects
+
+**Found by** an independent reading of the backups' code.
+
+**How it showed.** In a test, a reading that `--keep` covered, and that the cluster had since dropped, was gone.
+
+**Cause.** Only the manifest named those objects.
+
+**Fix.** A backup's notes of its parts stay until the next manifest, so a run that takes the same number tops them up. That needs the same cluster, `--parallel` and `--full`.
+
+**Test.** `ArchiveTest.theNextBackupTakesOverTheObjectsOfALostManifest` fails without the fix.
