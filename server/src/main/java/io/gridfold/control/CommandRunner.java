@@ -195,7 +195,7 @@ final class CommandRunner implements Policy {
               Quantities.of(dataset).after(command.tags(), dataset.name(), hasReadings)));
     } else if (hasRoomForDataset(draft)) {
       create(draft, command, null, placer);
-      draft.datasets.add(draft.datasets.removeLast().measuring(command.tags()));
+      draft.datasets.add(draft.datasets.removeLast().measuring(Quantities.nameIn(command.tags())));
     }
   }
 

@@ -130,8 +130,7 @@ public final class AdminCommands {
         ? new Refusal(
             Reason.INVALID,
             MixedQuantities.fault(
-                String.join(", ", Quantities.of(dataset).names()),
-                Quantities.nameIn(command.tags())))
+                Quantities.of(dataset).listed(), Quantities.nameIn(command.tags())))
         : creationObstacle(command, map);
   }
 

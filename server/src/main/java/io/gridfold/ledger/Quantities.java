@@ -5,13 +5,17 @@ import java.util.stream.Stream;
 
 /**
  * The names under which a dataset takes line protocol. It has one, unless it had readings before
- * its first line. Nothing says what those measured, so then it keeps all that come in its trial.
+ * its first line. Nothing says what those measured, so then it takes any during a trial, and keeps
+ * those that came again.
  */
 public record Quantities(Stage stage, List<String> names) {
   private static final int MOST_NAMES = 8;
 
   /** Comes before the name in a claim that ends a trial. No quantity has any of these marks. */
   private static final String LASTING = "!";
+
+  /** Comes before a name on trial that has come again, in its claim and among the names. */
+  private static final String AGAIN = "+";
 
   /** How sure the names are. */
   public enum Stage {
@@ -45,19 +49,30 @@ public record Quantities(Stage stage, List<String> names) {
     return LASTING + name;
   }
 
+  static String again(String name) {
+    return AGAIN + name;
+  }
+
+  /** For a message. */
+  String listed() {
+    return nameIn(String.join(", ", names));
+  }
+
   public static String nameIn(String claim) {
-    return claim.replace(LASTING, "");
+    return claim.replace(LASTING, "").replace(AGAIN, "");
   }
 
   /** Whether the claim would change nothing. */
   boolean show(String claim) {
-    return names.contains(stage == Stage.ON_TRIAL ? claim : nameIn(claim));
+    return stage == Stage.ON_TRIAL
+        ? names.contains(claim) || names.contains(again(claim))
+        : names.contains(nameIn(claim));
   }
 
   boolean allow(String claim, String dataset) {
     String name = nameIn(claim);
     return names.isEmpty()
-        || names.contains(name)
+        || show(name)
         || (stage != Stage.SETTLED && name.equals(dataset))
         || (stage == Stage.ON_TRIAL && names.size() < MOST_NAMES);
   }
@@ -71,8 +86,11 @@ public record Quantities(Stage stage, List<String> names) {
     if (stage != Stage.ON_TRIAL && !(names.isEmpty() && hasReadings)) {
       return Stage.GUESSED.mark + name;
     }
-    Stage next = claim.startsWith(LASTING) || name.equals(dataset) ? Stage.SETTLED : Stage.ON_TRIAL;
-    return next.mark
-        + String.join(",", Stream.concat(names.stream(), Stream.of(name)).distinct().toList());
+    Stream<String> others = names.stream().filter(other -> !nameIn(other).equals(name));
+    if (claim.startsWith(LASTING) || name.equals(dataset)) {
+      Stream<String> kept = others.filter(other -> other.startsWith(AGAIN));
+      return nameIn(String.join(",", Stream.concat(kept, Stream.of(name)).toList()));
+    }
+    return Stage.ON_TRIAL.mark + String.join(",", Stream.concat(others, Stream.of(claim)).toList());
   }
 }

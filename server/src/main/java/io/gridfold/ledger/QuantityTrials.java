@@ -43,7 +43,7 @@ final class QuantityTrials {
       feeds.put(feed, seen);
     }
     return seen.minutes < MINUTES_OF_A_FEED || context.nowNanos() - seen.firstNanos < SPAN_NANOS
-        ? quantity
+        ? (seen.minutes == 1 ? quantity : Quantities.again(quantity))
         : Quantities.lasting(quantity);
   }
 

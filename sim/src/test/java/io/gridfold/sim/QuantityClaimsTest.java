@@ -78,15 +78,19 @@ class QuantityClaimsTest {
     await(other.claimQuantity("fleet", "trucks")).join();
     for (int minute = 0; minute < 10; minute += 5) {
       world.runFor(300 * SECONDS);
+      await(other.claimQuantity("fleet", "trucks")).join();
       await(one.claimQuantity("fleet", "cars")).join();
     }
     assertRefused(other.claimQuantity("fleet", "ozone"));
+    assertRefused(one.claimQuantity("fleet", "coolant"));
     await(other.claimQuantity("fleet", "trucks")).join();
   }
 
   @Test
   void aLineThatIsNamedLikeSuchADatasetEndsItsTrialAtOnce() {
     fill("speed");
+    await(one.claimQuantity("speed", "cars")).join();
+    world.runFor(60 * SECONDS);
     await(one.claimQuantity("speed", "cars")).join();
     await(one.claimQuantity("speed", "speed")).join();
     assertRefused(other.claimQuantity("speed", "coolant"));
