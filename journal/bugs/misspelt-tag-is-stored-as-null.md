@@ -8,7 +8,7 @@
 
 **Fix.** `MisspeltTags` refuses when three things meet: the wanted name is absent, an unread name is one letter from it, and that holds a value of the tag.
 For keys it searches the first 16 KiB of the request, and reads those again under the corrected option. For `columns=` the row is bad.
-Digits never count as a slip, nor do short names of angles, since `cog` and `sog` stand side by side in ships' feeds.
+Digits never count as a slip, and for an angle nor does a changed letter, or one at a word's edge.
 
 **What no rule can settle.** `tag.heading=course` with `{"bearing": 5}` is a mistake, and with `{"accuracy": 5}` a parked car. They differ only in what the words mean.
 The manual promises that the second is stored, and line protocol has no null to send in its place. Counting requests does not help, since a fleet may be parked all night.
@@ -17,3 +17,7 @@ So refusing the first drops sound readings. `wrong-tag-key-is-stored-as-null` sh
 **Cost.** A request that lacks a named key has 16 KiB searched. That was not timed.
 
 **Test.** Two in `DroppedTagsTest`, seen to fail without the fix. The script now holds. `aRequestMayLackARareTagBesideOtherKeys` guards ordinary feeds.
+
+**A second independent test** found a regression: a right `gps.cog` was refused beside `gps.sog`, and `heading` beside `heating`, since any slip counted in a long name. Keys with a space were missed. `DroppedTagsTest` has both, seen to fail before.
+
+**A stricter rule for `columns=` is possible:** refuse any unread name while a tag has no column. It was not chosen, since declaring a tag would then stop a running feed that lists a `note`.

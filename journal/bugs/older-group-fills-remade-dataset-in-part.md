@@ -10,7 +10,7 @@
 
 **Cost.** An older group whose records were all bad needs another `--group` too.
 
-**Still open.** A remade dataset that has other readings or a retention, or that the token may not read, looks like the old one. 0.5.0 wrote nothing down that tells them apart.
-Only reading every upgraded group's topics again would be sure, and that would store what a start at `latest` had left out. `norIfTheNewOneHasOtherReadings` is expected to fail.
+**Still open.** A remade dataset that has other readings or a retention, or that the token may not read, looks like the old one. A fix is left to try: read the last record before each offset, and ask the dataset for its reading.
+It needs the right to read, and the options that the record was stored with. `norIfTheNewOneHasOtherReadings` is expected to fail.
 
 **Test.** `KafkaDatasetsIT.olderOffsetsDoNotOutliveTheirDataset`, seen to fail without the fix.

@@ -14,9 +14,11 @@ So text in order of time still loads, unless that is also a tiny export's order.
 
 **Not chosen.** Quotes around the tags' names in the header would survive `sort`. But they would change what every program reads that splits the header at commas.
 
-**What no rule can settle.** An export from another cluster that has lost its order, or one that was sorted by time, can have the same bytes as a program's own file with unused columns, and meet the same cluster.
+**What only such a mark could settle.** An export from another cluster that has lost its order, or one that was sorted by time, can have the same bytes as a program's own file with unused columns, and meet the same cluster.
 The manual promises that such a file loads. `other-clusters-tiny-export-loses-tags` shows it. A token that may not read the source finds none either.
 
 **Cost.** For such text, one list of the datasets, and one small query for each that has the tags.
 
 **Test.** `KeptTagsIT.soIsOneThatIsSortedOrTinyWhileTheClusterHasItsSource`, `DroppedTagsTest.aShortExportNeedsItsTagsDeclared` and `KafkaDatasetsIT.aRecordThatIsAnExportNeedsItsTagsDeclared`, seen to fail without the fix. The script now holds.
+
+**A second independent test** sorted an export whose first sensor filled the bytes that are looked at, so it passed for sorted by time. Only text that starts with several sensors does now. The first test has that case, seen to fail before.
