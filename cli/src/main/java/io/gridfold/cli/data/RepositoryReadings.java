@@ -272,7 +272,7 @@ final class RepositoryReadings implements SavedReadings {
       isNoted = true;
     } catch (IOException e) {
       Progress.say(
-          "The cluster keeps this restore's note, since the repository does not: "
+          "The repository takes no note of this restore, so it is left with the cluster, which keeps it once every node runs 0.5.1:  "
               + e.getMessage());
       Origins.of(catalog, some, manifest, choice.times().fromMillis(), choice.times().toMillis())
           .forEach((name, text) ->

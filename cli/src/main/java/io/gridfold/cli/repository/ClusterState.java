@@ -27,15 +27,11 @@ final class ClusterState {
 
   /** Of the readings that a dataset had just after a fall, it has dropped those before this. */
   static long droppedBefore(Service.DatasetInfo dataset, int fall) {
-    return Math.max(dataset.horizonMillis(), fallenSince(dataset, fall));
-  }
 
-  /** The highest horizon that has fallen after a fall, or 0. */
-  static long fallenSince(Service.DatasetInfo dataset, int fall) {
     return dataset.fallenHorizons().entrySet().stream()
         .filter(later -> later.getKey() > fall)
         .map(Map.Entry::getValue)
-        .reduce(0L, Math::max);
+        .reduce(dataset.horizonMillis(), Math::max);
   }
 
   int idOf(Service.DatasetInfo dataset) {

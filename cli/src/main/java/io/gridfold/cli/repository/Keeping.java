@@ -61,21 +61,20 @@ record Keeping(long keepMillis, Set<String> purged, long nowMillis) {
         };
     Optional<Sighting> firstTie =
         series.kin().stream().filter(one -> !isOwn && state.find(one) != null).min(Sighting.ORDER);
-    // What its kin may have had and dropped must not come back once that horizon has fallen.
+    // What its kin may have had and dropped stays, but must not come back in a plain restore.
     ToLongFunction<HourObject> asideMillis =
         object ->
             dataset != null
                     && firstTie.map(restores.asked(object)::orElse).orElse(null)
                         instanceof Sighting tie
-                    && tie.horizonMillis() < object.untilMillis()
+                    && tie.horizonMillis() <= object.keptFromMillis()
                 ? Math.min(
-                    ClusterState.fallenSince(dataset, tie.lastFall()),
+                    ClusterState.droppedBefore(dataset, tie.lastFall()),
                     uncoveredBefore(
-                        Math.max(timeMillis, ClusterState.fallenSince(dataset, tie.lastFall()))))
+                        Math.max(timeMillis, ClusterState.droppedBefore(dataset, tie.lastFall()))))
                 : 0;
     return series.with(
         series.objects().stream()
-            .map(object -> object.asideBefore(asideMillis.applyAsLong(object)))
             .map(object ->
                 object.keptFrom(
                     switch (object.fate()) {
@@ -86,6 +85,7 @@ record Keeping(long keepMillis, Set<String> purged, long nowMillis) {
                       case DELETED -> uncoveredBefore(clusterMillis);
                     }))
             .filter(object -> object.fromMillis() < object.untilMillis())
+            .map(object -> object.asideBefore(asideMillis.applyAsLong(object)))
             .toList());
   }
 

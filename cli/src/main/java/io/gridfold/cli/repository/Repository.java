@@ -42,7 +42,11 @@ public final class Repository implements Closeable {
   private static final String MANIFESTS = "manifests";
   private static final String PARTS = "parts";
   private static final String SWEEPS = "sweeps";
-  private static final String RESTORES = "restores";
+  private static final String FIRST_RESTORES = "restores";
+
+  /** Release 0.5.0 would fail on these notes, and does not look here. */
+  private static final String RESTORES = "restores/2";
+
   private static final String READINGS = "readings";
   private static final String JSON_END = ".json.gz";
   private static final JsonMapper JSON = new JsonMapper();
@@ -275,7 +279,9 @@ public final class Repository implements Closeable {
   Restores restores(ClusterState state, List<Series> series, Consumer<String> onDamage)
       throws IOException {
     var restores = new ArrayList<>(Origins.restores(state, series));
-    for (String key : store.list(RESTORES + "/" + state.cluster).keySet()) {
+    var keys = new TreeSet<>(store.list(RESTORES + "/" + state.cluster).keySet());
+    keys.addAll(store.list(FIRST_RESTORES + "/" + state.cluster).keySet());
+    for (String key : keys) {
       try {
         if (key.endsWith(JSON_END)) {
           JsonNode note = readJson(key);
@@ -361,6 +367,8 @@ public final class Repository implements Closeable {
     if (!needed.contains(manifestKey(backup))) {
       throw new IOException(store + " no longer lists backup " + backup + " among its newest");
     }
+    // If this manifest is lost, the next backup takes its number, and so tops up its parts.
+    store.list(PARTS).keySet().stream().filter(key -> backupOf(key) == backup).forEach(needed::add);
     Predicate<String> isSpare =
         key -> backupOf(key) > 0 && backupOf(key) <= backup && !needed.contains(key);
     for (String folder : List.of(MANIFESTS, PARTS, SWEEPS, READINGS)) {

@@ -420,6 +420,49 @@ class ArchiveTest extends BackupRig {
   }
 
   @Test
+  void norDoesACopyWithNoRetention() throws IOException {
+    cluster.write("speed", 20);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    restore("speed", false);
+    cluster.retain("speed", 7);
+    backUp(0);
+    assertEquals(Set.of(), restorable().keySet());
+  }
+
+  @Test
+  void aLongerRetentionHidesNothingOfTheHourThatARestoreLoadedInPart() throws IOException {
+    old = cluster.write("speed", 30.01);
+    recent = cluster.write("speed", 29.99);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    cluster.retain("speed", 30);
+    restore("speed", true);
+    cluster.retain("speed", 0);
+    backUp(0);
+    assertEquals(Set.of(old, recent), restorable().keySet());
+  }
+
+  @Test
+  void aRestoreLeavesNoNoteWhereTheLastReleaseWouldMisreadIt() throws IOException {
+    archive();
+    restore("speed", true);
+    assertEquals(2, store.list("restores").size());
+    assertEquals(Set.of(), store.list("restores/" + cluster.id).keySet());
+  }
+
+  @Test
+  void theNextBackupTakesOverTheObjectsOfALostManifest() throws IOException {
+    backUp(400);
+    old = cluster.write("speed", 100);
+    backUp(400);
+    cluster.retain("speed", 30);
+    store.objects.remove(store.keys("manifests/").getLast());
+    backUp(400);
+    assertEquals(Set.of(old), kept());
+  }
+
+  @Test
   void aNamesakeWithNoTagsStripsNone() throws IOException {
     cluster.declare("speed", "class:truck");
     recent = cluster.write("speed", 1);

@@ -80,6 +80,9 @@ class BackupModelTest extends BackupRig {
   /** These may also be in a lost cluster's dataset, which nobody has deleted. */
   private final Set<Reading> sentAgain = new HashSet<>();
 
+  /** Each set of tags that a reading has been backed up with. */
+  private final Map<Reading, Set<Set<String>>> savedTags = new HashMap<>();
+
   private Set<Reading> kept = Set.of();
   private Set<Reading> restorable = Set.of();
   private boolean hasOneHistory = true;
@@ -141,6 +144,7 @@ class BackupModelTest extends BackupRig {
   private void live(Reading reading) {
     lives.computeIfAbsent(reading, _ -> new HashSet<>()).add(cluster.lifeOf(reading.dataset()));
     had.addAll(cluster.readings().keySet());
+    awaited.removeAll(cluster.readings().keySet());
   }
 
   private void retain(String name, int days) {
@@ -220,7 +224,7 @@ class BackupModelTest extends BackupRig {
         buried.remove(reading);
         expired.remove(reading);
         seen.add(reading);
-        if (!ends) {
+        if (!ends && !cluster.readings().containsKey(reading)) {
           awaited.add(reading);
         }
       }
@@ -307,6 +311,14 @@ class BackupModelTest extends BackupRig {
         one -> !due.get(one).equals(restored.get(one)),
         "a backup has all that its cluster does, with the tags");
     assertNone(
+        held.keySet(),
+        one ->
+            !held.get(one).equals(due.get(one))
+                && !(sentAgain.contains(one)
+                    && savedTags.getOrDefault(one, Set.of()).stream()
+                        .anyMatch(tags -> tags.containsAll(due.get(one)))),
+        "a reading regains only tags that it was saved with");
+    assertNone(
         kept,
         covered.and(one -> !nowKept.contains(one)),
         "a reading goes only if it was given up, and the keep does not cover it");
@@ -343,6 +355,7 @@ class BackupModelTest extends BackupRig {
     newest()
         .series()
         .forEach(one -> savedLives.computeIfAbsent(one.id(), _ -> cluster.lifeOf(one.name())));
+    held.forEach((one, tags) -> savedTags.computeIfAbsent(one, _ -> new HashSet<>()).add(tags));
     kept = nowKept;
     restorable = restored.keySet();
     seen.addAll(held.keySet());

@@ -86,7 +86,11 @@ class BackupRunTest {
       assertEquals(
           newest().objects().map(HourObject::key).collect(Collectors.toSet()),
           store().list("readings").keySet());
-      assertEquals(Map.of(), store().list("parts"));
+      assertEquals(
+          Set.of(newest().number()),
+          store().list("parts").keySet().stream()
+              .map(Repository::backupOf)
+              .collect(Collectors.toSet()));
     }
     assertTrue(toppedUp);
   }
