@@ -76,7 +76,8 @@ public sealed interface IdentityMessage extends Message {
    * The greeting of a node that has only its folder to go by.
    *
    * @param voters as that folder's ledger has last registered them
-   * @param displaced it was given none of the addresses that its folder remembers
+   * @param displaced it was given none of the addresses that its folder remembers, or its voucher
+   *     shows that the folder has run elsewhere
    */
   record FolderGreeting(Greeting greeting, List<NodeInfo> voters, boolean displaced)
       implements IdentityMessage {}

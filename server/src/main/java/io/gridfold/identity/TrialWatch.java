@@ -27,6 +27,7 @@ final class TrialWatch {
   private final Addresses addresses;
   private final Admission.Remembered folder;
   private final List<NodeId> absent;
+  private final boolean ranOnAnotherMachine;
 
   /** The last greeting of each peer that is kept out. */
   private final Map<NodeId, FolderGreeting> doubted = new TreeMap<>();
@@ -41,6 +42,10 @@ final class TrialWatch {
     this.addresses = addresses;
     this.folder = folder;
     this.absent = absent;
+    // Raft's start erases that part of the voucher.
+    ranOnAnotherMachine =
+        folder.map().node(context.self()) instanceof NodeInfo own
+            && context.freshness().isFromElsewhere(own);
   }
 
   /** What to send for one of this node's greetings. */
@@ -53,7 +58,7 @@ final class TrialWatch {
     return new FolderGreeting(
         greeting,
         map.nodes().stream().filter(node -> voters.contains(node.id())).toList(),
-        context.view().registeredAt() == 0 && !addresses.recognisesAny());
+        context.view().registeredAt() == 0 && (ranOnAnotherMachine || !addresses.recognisesAny()));
   }
 
   /** Whether Raft may not yet speak with the sender. Call it for each such greeting. */
@@ -116,9 +121,14 @@ final class TrialWatch {
         offer.voters().stream().filter(voter -> foreign.getOrDefault(voter, false)).count(), offer);
   }
 
-  /** In a pair one old disk gives one such start too, but not at addresses that both have left. */
+  /**
+   * In a pair one old disk gives one such start too, but not beside a folder that has run
+   * elsewhere.
+   */
   private boolean areMost(long count, FolderGreeting offer) {
-    boolean ranElsewhere = offer.displaced() && offer.voters().stream().anyMatch(this::isElsewhere);
+    boolean ranElsewhere =
+        offer.displaced()
+            && (addresses.recognisesAny() || offer.voters().stream().anyMatch(this::isElsewhere));
     return count
         >= (offer.voters().size() == 2 && ranElsewhere
             ? 1

@@ -31,14 +31,19 @@ final class Predecessors {
     return voucher.read(Part.REGISTRATION).length > 0;
   }
 
+  /** Whether a registration is later than the one that has passed here, and of no process here. */
+  boolean isFromElsewhere(long incarnation, long registered) {
+    long[] left = voucher.read(Part.REGISTRATION);
+    return left.length > 0
+        && incarnation > left[0]
+        && Arrays.stream(left).skip(1).noneMatch(process -> process == registered);
+  }
+
   /** The ledger registers a process only once it has seen the registration before. */
   void see(long incarnation, long registered) {
     if (seen != incarnation) {
       seen = incarnation;
-      long[] left = voucher.read(Part.REGISTRATION);
-      if (left.length > 0
-          && seen > left[0]
-          && Arrays.stream(left).skip(1).noneMatch(process -> process == registered)) {
+      if (isFromElsewhere(incarnation, registered)) {
         voucher.erase(Part.REGISTRATION);
       }
     }

@@ -6,6 +6,7 @@ import static io.gridfold.sim.ForkScene.putBack;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.env.Voucher;
 import io.gridfold.sim.cluster.Member;
 import java.util.List;
 import java.util.Optional;
@@ -90,6 +91,40 @@ final class EarlyTrialTest {
     left.getFirst().host().disk().rollBack(old);
     assertTrue(some.world.runUntil(() -> left.stream().allMatch(Member::isReady), 30 * SECONDS));
     left.forEach(some::ask);
+  }
+
+  /** As in a network of its own. The live machines' vouchers know nothing of its starts. */
+  @Test
+  void norIfItRanAtThoseAddressesOnOtherMachines() {
+    var pair = new ForkScene(1, 2);
+    pair.nodes.forEach(pair::stop);
+    var live = pair.copy(pair.nodes);
+    List<Voucher> vouchers = List.of(Voucher.onHeap(), Voucher.onHeap());
+    for (Member node : pair.nodes) {
+      node.host().start(env -> copy(env.voucher(), vouchers.get(pair.nodes.indexOf(node))));
+      node.host().reboot();
+      pair.cluster.release(node);
+    }
+    pair.awaitReady(pair.nodes);
+    pair.write(pair.nodes.getFirst(), ForkScene.OTHER);
+    pair.nodes.forEach(pair::stop);
+    putBack(pair.nodes.getFirst(), ".*", live.getFirst(), false);
+    for (Member node : pair.nodes) {
+      node.host().start(env -> copy(vouchers.get(pair.nodes.indexOf(node)), env.voucher()));
+      node.host().crash();
+      pair.cluster.release(node);
+    }
+    pair.world.runFor(20 * SECONDS);
+    assertEquals(Optional.empty(), pair.sum(pair.nodes.getFirst()));
+    pair.nodes.getLast().host().crash();
+    pair.nodes.getLast().host().disk().wipe();
+    pair.assertServe(pair.nodes);
+  }
+
+  private static void copy(Voucher from, Voucher to) {
+    for (Voucher.Part part : Voucher.Part.values()) {
+      to.write(part, from.read(part));
+    }
   }
 
   /** These are the folders of a pair that ran on, and then had one disk put back. */

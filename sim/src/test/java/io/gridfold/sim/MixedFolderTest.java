@@ -44,21 +44,31 @@ class MixedFolderTest {
 
   @Test
   void aTileOfALongerTrialIsReadApart(@TempDir Path dir) throws IOException {
-    assertALongerTrialsAreReadApart("tiles/\\d.*", dir);
+    assertALongerTrialsAreReadApart("tiles/\\d.*", true, dir);
   }
 
   @Test
   void soIsAFileOfItsBuffer(@TempDir Path dir) throws IOException {
-    assertALongerTrialsAreReadApart("intake/.*log", dir);
+    assertALongerTrialsAreReadApart("intake/.*log", true, dir);
   }
 
-  private static void assertALongerTrialsAreReadApart(String paths, Path dir) throws IOException {
+  @Test
+  @ExpectedToFail("it has the trial's readings")
+  void soIsSuchATileInAFolderWithNoLog(@TempDir Path dir) throws IOException {
+    assertALongerTrialsAreReadApart("tiles/\\d.*", false, dir);
+  }
+
+  private static void assertALongerTrialsAreReadApart(String paths, boolean keepsLog, Path dir)
+      throws IOException {
     var scene = new ForkScene(1, 1);
     Member founder = scene.voters.getFirst();
     SimDisk.Image trial = scene.runTrial(200).getFirst();
     scene.write(founder, LIVE);
     scene.stop(founder);
     ForkScene.putBack(founder, paths, trial, false);
+    if (!keepsLog) {
+      founder.host().disk().loseFile("ledger/log");
+    }
 
     var sums = ForkScene.salvage(List.of(ForkScene.save(founder, dir)), new ArrayList<>());
     assertTrue(sums.getOrDefault("d", 0L) < OTHER, "it has the trial's readings");

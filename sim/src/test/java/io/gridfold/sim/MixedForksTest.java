@@ -7,6 +7,8 @@ import static io.gridfold.sim.ForkScene.putBack;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.env.Disk;
+import io.gridfold.intake.LogFile;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.tile.TileMessage.Read;
 import java.util.List;
@@ -21,14 +23,7 @@ final class MixedForksTest {
   void aBuffersFileOfAnotherForkIsInNoAnswer() {
     var scene = new ForkScene(1, 1);
     Member node = scene.nodes.getFirst();
-    var older = scene.copy(scene.nodes);
-    scene.restartVotersOn(older);
-    scene.write(node, OTHER);
-    node.host().crash();
-    var other = scene.copy(scene.nodes).getFirst();
-    scene.restartVotersOn(older);
-    scene.write(node, LIVE);
-    putBack(node, "intake/.*log", other, false);
+    copyInAnotherForksFile(scene, node);
     scene.world.runFor(10 * SECONDS);
     assertEquals(scene.due, scene.sum(node).orElse(scene.due), "it mixes the forks");
     assertTrue(scene.stops.toString().contains(".log' lacks the stamp"), scene.stops::toString);
@@ -88,6 +83,35 @@ final class MixedForksTest {
     scene.write(away, LIVE);
     scene.assertServe(scene.nodes);
     assertEquals(List.of(), scene.stops);
+  }
+
+  /** Nor does a file of 0.5.0 name an entry. */
+  @Test
+  @ExpectedToFail("it mixes the forks")
+  void norIsOneWhoseFirstRecordIsDamaged() {
+    var scene = new ForkScene(1, 1);
+    Member node = scene.nodes.getFirst();
+    copyInAnotherForksFile(scene, node);
+    node.host()
+        .start(env -> {
+          Disk.Editor file = env.disk().edit(LogFile.list(env.disk()).getLast());
+          file.write(Long.BYTES, List.of(new byte[Long.BYTES]));
+          file.close();
+        });
+    node.host().crash();
+    scene.world.runFor(10 * SECONDS);
+    assertEquals(scene.due, scene.sum(node).orElse(scene.due), "it mixes the forks");
+  }
+
+  private static void copyInAnotherForksFile(ForkScene scene, Member node) {
+    var older = scene.copy(scene.nodes);
+    scene.restartVotersOn(older);
+    scene.write(node, OTHER);
+    node.host().crash();
+    var other = scene.copy(scene.nodes).getFirst();
+    scene.restartVotersOn(older);
+    scene.write(node, LIVE);
+    putBack(node, "intake/.*log", other, false);
   }
 
   /** As after an operator has accepted a log whose end is damaged. */
