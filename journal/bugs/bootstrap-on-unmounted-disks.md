@@ -17,7 +17,7 @@ Founding at the older level was not built: every new cluster would begin with th
 
 **What is left.** Whole machines that are new or have gone back, a deleted cache, or a container that keeps none. Those have the bytes of a first start or of a power cut. A volume from the last 5 s before a reboot passes too.
 
-**Tests.** `FoundingTest.noClusterIsFoundedWhileOneMachineRemembersAnother` and `norWithAFounderOfAnEarlierRelease`, `VoucherCopyTest`, and the scripts `bootstrap-on-unmounted-disks` and `old-volume-after-a-reboot`.
+**Tests.** `FoundingTest.noClusterIsFoundedWhileOneMachineRemembersAnother` and `norWithAFounderOfAnEarlierRelease`, `VoucherCopyTest`, and the scripts `bootstrap-on-unmounted-disks`, `old-volume-after-a-reboot` and `power-cut-keeps-voucher-copies`.
 
 **An independent test** then found three gaps. A power loss just after a trusted start stopped the node again, so that start now deletes the copy. The shipped container kept no copy, and a node said nothing if its cache was unusable: the StatefulSet now mounts a folder of the host, untested as the rest, and the node warns.
 And 0.5.0 does not update the copy, so after going back to it and upgrading again across a reboot, a node stops on its newest folder. That folder looks just like an old one from before the upgrade. The manual says to delete the copy when going back, and `ledger/trusted` ends the stop.

@@ -14,6 +14,9 @@
 
 **In a pair** one foreign start is also what one old disk gives, which must heal. But an old disk's partner still knows its addresses. So a member of a pair keeps the other out if that one was given none of the addresses that it remembers, and the foreign start was at another address than this folder's last. `aTrialsFolderDoesNotReplaceTheHistoryOfAPair` was expected to fail, and passes. A pair that moves twice, and gets a disk from before the first move, now waits for the operator.
 
-**What is left.** A pair whose trial ran at its own addresses. Those two folders are byte for byte those of a pair that restarted, wrote and had one disk put back, which the guarantees say must heal from the newer one. A trial on 0.5.0 sends no such greeting.
+An independent check pointed out that the voucher knows more than the folders. A folder whose last start its machine's voucher never saw now counts as displaced too (`norIfItRanAtThoseAddressesOnOtherMachines`, which fails without that). A pair with one moved volume and one old disk so waits for the operator.
+
+**What is left.** A pair whose trial ran at its own addresses, and either on its own machines and paths or before a reboot. The first is byte for byte a pair that ran on and had one disk put back, which must heal.
+The voucher's copy could tell the second if it were saved before each registration. That was not built: it would also make a pair wait whose machine had been restored. A trial on 0.5.0 sends no such greeting.
 
 **Test.** `EarlyTrialTest`, of whose seven cases six fail without the fix. The script holds.
