@@ -37,6 +37,7 @@ public final class TileFolders {
   /** Those that starts have set aside, in batches that each look like a node's folder. */
   static List<Found> listSetAside(Disk disk) {
     return disk.list(SET_ASIDE).stream()
+        .filter(name -> name.matches("\\d+") && disk.isFolder(SET_ASIDE + "/" + name))
         .flatMap(batch -> list(disk, SET_ASIDE + "/" + batch + "/" + ROOT).stream())
         .toList();
   }
@@ -45,6 +46,7 @@ public final class TileFolders {
   static void deleteSetAside(Disk disk, Found tile) {
     String batch = tile.folder.substring(0, tile.folder.lastIndexOf("/" + ROOT));
     if (disk.deleteIfRoom(tile.folder)
+        && disk.list(batch).equals(List.of(ROOT, "why"))
         && disk.list(batch + "/" + ROOT).stream()
             .allMatch(name -> name.matches("(chain|stamp-).*"))) {
       disk.deleteIfRoom(batch);
