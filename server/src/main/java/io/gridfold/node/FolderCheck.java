@@ -155,7 +155,7 @@ final class FolderCheck {
 
   /** What an earlier release wrote here, under a number that the ledger only used afterwards. */
   private Optional<String> beyondUpgrade(long stamp) {
-    if (!(context.view().upgrade() instanceof ChainBase upgrade)) {
+    if (!(context.view().upgrade() instanceof ChainBase upgrade) || hasPassedBefore(stamp)) {
       return Optional.empty();
     }
     long cut = found.tileCut();
@@ -165,6 +165,15 @@ final class FolderCheck {
     return isOfEarlierRelease(INTAKE, stamp) && found.stream() >= upgrade.nextStream()
         ? Optional.of("readings of another stream " + found.stream())
         : Optional.empty();
+  }
+
+  /** Only a folder that has passed gets manifests that name an entry, so its notes may be lost. */
+  private boolean hasPassedBefore(long stamp) {
+    return fits(TILES, stamp)
+        && found.ages().values().stream()
+            .anyMatch(age ->
+                age.origin() instanceof Origin(long cut, long writer)
+                    && context.view().chain().hasEntry(cut, writer));
   }
 
   /** A start leaves its stamp before this check, but a note only once the folder has passed. */

@@ -166,6 +166,25 @@ class OldFoldersIT {
     }
   }
 
+  @Test
+  void anUpgradedNodeOutlivesTheLossOfAllItsNotes() throws Exception {
+    Path release = Path.of("src/test/folders/0.4.1");
+    try (var cluster = TestCluster.start(copy(release), 3, "--set", "checkpoint=1s")) {
+      cluster.write(0, "later", "sensor,time,lat,lon,value\nnew,2025-03-04T08:00:00Z,52,13,1\n");
+      Gridfold.await(
+          "a trim", () -> cluster.json(0, "/v1/status").get("buffer_bytes").asLong() == 0);
+      cluster.kill(1);
+      for (String part : List.of("ledger", "tiles", "intake")) {
+        Files.delete(Path.of(cluster.node(1).dir(), part, "chain"));
+        Files.deleteIfExists(Path.of(cluster.node(1).dir(), part, "chain-recent"));
+      }
+      cluster.restart(1);
+      assertEquals(1, cluster.totals(1, "later").get("count").asInt());
+      assertTotals(
+          rows(Files.readString(release.resolve("speed.csv"))), cluster.totals(1, "speed"));
+    }
+  }
+
   /** Nothing shows that these are of two histories, so the upgrade's step is to recover them. */
   @Test
   void recoverSavesBothHistoriesOfAForkThatLeftNoRecord() throws Exception {
