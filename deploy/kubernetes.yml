@@ -99,8 +99,13 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 300
+          # Not /readyz, which also waits while a restarted pair checks its files.
           readinessProbe:
-            httpGet: { scheme: HTTPS, port: https, path: /readyz }
+            httpGet:
+              scheme: HTTPS
+              port: https
+              path: /healthz
+              httpHeaders: [{ name: Gridfold-If-Ready, value: "yes" }]
             periodSeconds: 2
             timeoutSeconds: 5
           # Patient, since restarting an overloaded node only adds to the others' load.

@@ -12,7 +12,7 @@
 The two meanings of ready are apart instead: such a node serves, and `Gridfold-If-Ready`, which the shipped nginx sends, declines only at a node that cannot.
 A node that has been ready becomes unready again only if a fellow has checked its files. Otherwise one fault after a power loss would leave a cluster of three with no ready node.
 
-**Cost.** When both of a pair restart, neither's `/readyz` gives 200 for about 80 minutes a terabyte. A balancer that goes by it, as Kubernetes does, has no node for that long. No node can know sooner that its files are sound.
+**Cost.** When both of a pair restart, neither's `/readyz` gives 200 for about 80 minutes a terabyte. A balancer that goes by it has no node for that long, so the manual and `deploy/kubernetes.yml` now check `/healthz` with that header. The manifest has not run since. No node can know sooner that its files are sound.
 Every start with unread files also waits half a second for its fellows' answers.
 
 **Tests.** `MayStopTest`'s `whenOneOfARestartedPairIsReadyTheOthersDiskMayGo`, `orWhenBothAreThoughTheDamagedOneStartedFirst`, `aNodeThatLacksTheTileCountsAsNoCopy` and `theLossOfOneOfThreeThatAreCheckingLeavesTheOthersReady` fail with the first fix.
