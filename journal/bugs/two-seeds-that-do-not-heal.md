@@ -9,4 +9,4 @@ The status said so at once, and the third copy was whole 1.4 s later. The check 
 
 **Not fixed** until [0.5.1](hurried-trim-leaves-two-copies.md). Waiting for every replica would let one slow machine stop all writes. A check that waits again passes, but is less strict, so it is unchanged.
 
-**Test.** `ThinCopiesTest.aHalfFullBufferIsTrimmedOnlyOnceAllThreeReplicasHaveTheRows`, which is expected to fail. It stages the case with one slower disk. The seed itself passes since the timing of elections changed, which proves no fix.
+**Test.** `ThinCopiesTest.aHalfFullBufferIsTrimmedOnlyOnceAllThreeReplicasHaveTheRows`. It stages the case with one slower disk. The seed itself passes since the timing of elections changed, which proves no fix.

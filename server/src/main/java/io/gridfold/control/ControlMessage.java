@@ -62,14 +62,11 @@ public sealed interface ControlMessage extends Message {
     }
   }
 
-  /** Asks the leader that it be this node's turn to stop. */
+  /** Asks a voter that it be this node's turn to stop. */
   record AskTurn(long call, NodeId node, long incarnation) implements ControlMessage {}
 
   /** Answers {@link AskTurn} with the node whose turn it is. */
   record TellTurn(long call, NodeId node) implements ControlMessage, Reply {}
-
-  /** The leader tells the voters of a turn that it has given, since one of them may lead next. */
-  record TurnGiven(NodeId node, long incarnation) implements ControlMessage {}
 
   /** The warnings of a node that withholds its heartbeats. */
   record Aside(List<String> warnings) implements ControlMessage {}

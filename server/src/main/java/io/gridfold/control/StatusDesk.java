@@ -8,7 +8,6 @@ import io.gridfold.control.ControlMessage.AskTurn;
 import io.gridfold.control.ControlMessage.TellReach;
 import io.gridfold.control.ControlMessage.TellStatus;
 import io.gridfold.control.ControlMessage.TellTurn;
-import io.gridfold.control.ControlMessage.TurnGiven;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
@@ -64,27 +63,12 @@ public final class StatusDesk {
     sequencer.onTellReach(from, tell);
   }
 
-  /** A leader that has been replaced may not know it, so a turn needs a fresh cut. */
+  /** A fresh cut shows whether the last turn has ended with a restart. */
   public void onAskTurn(NodeId from, AskTurn ask) {
-    context.freshness().fresh(_ -> tellTurn(from, ask));
-  }
-
-  private void tellTurn(NodeId to, AskTurn ask) {
-    if (!context.self().equals(context.view().leader())) {
-      return;
-    }
-    NodeId next = turns.ask(ask.node());
-    if (next.equals(ask.node())) {
-      var given = new TurnGiven(next, ask.incarnation());
-      onTurnGiven(given);
-      NodeLists.without(context.map().header().voters().current(), context.self())
-          .forEach(voter -> context.send(voter, given));
-    }
-    context.send(to, new TellTurn(ask.call(), next));
-  }
-
-  public void onTurnGiven(TurnGiven given) {
-    turns.give(given.node(), given.incarnation());
+    context
+        .freshness()
+        .fresh(_ ->
+            context.send(from, new TellTurn(ask.call(), turns.ask(ask.node(), ask.incarnation()))));
   }
 
   public void onAside(NodeId from, Aside aside) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,32 +101,43 @@ final class StopCheck {
         && context.map().node(leaver) instanceof NodeInfo info
         && info.isUp()
         && context.view().leader() instanceof NodeId leader) {
-      context
-          .peers()
-          .call(
-              leader,
-              call -> new AskTurn(call, leaver, info.incarnation()),
-              TellTurn.class,
-              Tuning.SECONDS,
-              Peers.GiveUp.AT_TIMEOUT,
-              this::onTurn);
+      // The leader comes first, so that two questions do not split the voters.
+      var voters =
+          Stream.concat(Stream.of(leader), context.map().header().voters().current().stream());
+      askTurn(voters.distinct().filter(context.map()::isUp).toList(), info.incarnation());
     } else {
       done.complete(obstacles);
     }
   }
 
-  private void onTurn(@Nullable TellTurn turn) {
-    if (turn == null) {
-      done.complete(List.of("The ledger's leader does not answer."));
-    } else if (turn.node().equals(leaver)) {
+  /** Each voter must give the turn, so it lasts for as long as any of them runs. */
+  private void askTurn(List<NodeId> voters, long incarnation) {
+    if (voters.isEmpty()) {
       // The last turn may have ended with a restart since the others answered.
       context.freshness().fresh(_ -> done.complete(obstacles()));
-    } else {
-      done.complete(
-          List.of(
-              "It is the turn of node %s, which has %d seconds to stop after each yes."
-                  .formatted(turn.node(), StopTurns.TURN_SECONDS)));
+      return;
     }
+    NodeId voter = voters.getFirst();
+    context
+        .peers()
+        .call(
+            voter,
+            call -> new AskTurn(call, leaver, incarnation),
+            TellTurn.class,
+            Tuning.SECONDS,
+            Peers.GiveUp.AT_TIMEOUT,
+            turn -> {
+              if (turn == null ? voter.equals(leaver) : turn.node().equals(leaver)) {
+                askTurn(voters.subList(1, voters.size()), incarnation);
+              } else {
+                done.complete(
+                    List.of(
+                        turn == null
+                            ? "Node " + voter + " does not answer."
+                            : "It is the turn of node %s, which has %d seconds to stop after each yes."
+                                .formatted(turn.node(), StopTurns.TURN_SECONDS)));
+              }
+            });
   }
 
   void onTellReach(NodeId node, TellReach tell) {

@@ -29,8 +29,17 @@ final class StopTurns {
     this.context = context;
   }
 
-  /** The node whose turn it is, or would be if this one were given it now. */
-  NodeId ask(NodeId node) {
+  /** Gives a node the turn if it can, and says whose turn it then is. */
+  NodeId ask(NodeId node, long incarnation) {
+    NodeId next = next(node);
+    if (next.equals(node)) {
+      turn = new Turn(node, incarnation, context.nowNanos());
+      waiting.remove(node);
+    }
+    return next;
+  }
+
+  private NodeId next(NodeId node) {
     long now = context.nowNanos();
     waiting.values().removeIf(wait -> now - wait.askedAtNanos > TURN_NANOS);
     waiting.merge(node, new Wait(now, now), (earlier, _) -> new Wait(earlier.sinceNanos, now));
@@ -43,10 +52,5 @@ final class StopTurns {
     }
     var first = waiting.entrySet().iterator().next();
     return now - first.getValue().sinceNanos > TURN_NANOS ? first.getKey() : node;
-  }
-
-  void give(NodeId node, long incarnation) {
-    turn = new Turn(node, incarnation, context.nowNanos());
-    waiting.remove(node);
   }
 }

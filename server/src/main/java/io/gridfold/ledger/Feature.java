@@ -20,7 +20,7 @@ public enum Feature {
   /** A stream may leave a full zone out, since its writer counts the zones of the copies. */
   STREAMS_IN_TWO_ZONES(2),
 
-  /** The leader lets one node at a time be told that it may stop. */
+  /** The voters let one node at a time be told that it may stop. */
   STOP_TURNS(2),
 
   /** A node that stands aside tells the leader why. */

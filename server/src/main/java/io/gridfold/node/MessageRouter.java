@@ -146,7 +146,6 @@ record MessageRouter(
       case ControlMessage.AskReach ask -> sequencer.onAskReach(from, ask);
       case ControlMessage.TellReach tell -> statusDesk.onTellReach(from, tell);
       case ControlMessage.AskTurn ask -> statusDesk.onAskTurn(from, ask);
-      case ControlMessage.TurnGiven given -> statusDesk.onTurnGiven(given);
       case ControlMessage.Aside aside -> statusDesk.onAside(from, aside);
       case ControlMessage.AskBeat ask -> roles.heart.onAskBeat(from, ask);
       case ControlMessage.AskLoads _ -> roles.heart.onAskLoads();

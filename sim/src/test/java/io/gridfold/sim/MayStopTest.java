@@ -271,6 +271,23 @@ class MayStopTest {
   }
 
   @Test
+  void itOutlivesTheRestartsOfBothOtherNodes() {
+    scene = new Scene(1, Scene.oneTile(), 3);
+    Member leader = scene.rig.health().inLedger("leader").getFirst();
+    Member one = scene.rig.health().inLedger("member").getFirst();
+    Member other = scene.rig.health().inLedger("member").getLast();
+    awaitLeave(one, one);
+    // So that it does not take the lead.
+    one.host().pause();
+    leader.host().crash();
+    other.host().crash();
+    scene.world.runFor(2 * SECONDS);
+    one.host().resume();
+    scene.world.runFor(10 * SECONDS);
+    assertSays("the turn of node " + one.name(), other, other);
+  }
+
+  @Test
   void oneWhoKeepsAskingHoldsUpNoOtherForLong() {
     scene = new Scene(1, Scene.oneTile(), 3);
     Member watched = scene.nodes().getFirst();
