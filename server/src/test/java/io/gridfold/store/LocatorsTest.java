@@ -17,6 +17,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocatorsTest {
   private final Rig rig = new Rig(StoreTest.TINY_AND_COLD, Feed.Kind.TRAFFIC, 1);
@@ -102,13 +104,14 @@ class LocatorsTest {
   }
 
   /**
-   * Every segment has its locator first, since a new one would take the damaged ones away as it
-   * merged with them.
+   * After the resends every segment has a locator, so no new one takes the damaged ones away by
+   * merging with them.
    */
-  @Test
-  void segmentsWhoseLocatorsAreDamagedGetNewOnes() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void segmentsWhoseLocatorsAreDamagedGetNewOnes(int resends) {
     load(60);
-    for (int round = 0; round < 20; round++) {
+    for (int round = 0; round < resends; round++) {
       resendAll();
       rig.checkpoint();
     }

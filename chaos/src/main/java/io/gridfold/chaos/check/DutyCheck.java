@@ -92,15 +92,19 @@ final class DutyCheck {
     }
   }
 
-  /** The API gives those a 503 in a sound cluster too, once on each connection. */
+  /**
+   * The API gives those a 503 in a sound cluster too, once on each connection. The record does not
+   * show connections, so one is excused only if its node takes other writes of that dataset within
+   * five seconds.
+   */
   private static List<Request> withoutOutdated(
       List<Request> some, List<Request> all, Verdict verdict) {
     var reopenedMicros = new HashMap<String, Long>();
     var shortestMs = new HashMap<String, Long>();
     for (Request request : all) {
-      if (request instanceof Delete delete) {
+      if (request instanceof Delete delete && !delete.call().refused()) {
         reopenedMicros.putIfAbsent(delete.dataset(), delete.call().startMicros());
-      } else if (request instanceof Retain retain) {
+      } else if (request instanceof Retain retain && !retain.call().refused()) {
         long keptMs = retain.retentionMs() == 0 ? Long.MAX_VALUE : retain.retentionMs();
         if (shortestMs.merge(retain.dataset(), keptMs, Math::min) < keptMs) {
           reopenedMicros.putIfAbsent(retain.dataset(), retain.call().startMicros());
@@ -113,9 +117,20 @@ final class DutyCheck {
             && write.call().status() == 503
             && write.call().error().contains("since this connection was last used")
             && reopenedMicros.getOrDefault(write.batch().dataset(), Long.MAX_VALUE)
-                < write.call().endMicros());
+                < write.call().endMicros()
+            && isAmidAcknowledged(write, all));
     verdict.count(OUTDATED_WRITES, some.size() - rest.size());
     return rest;
+  }
+
+  private static boolean isAmidAcknowledged(Write refused, List<Request> all) {
+    return all.stream()
+        .anyMatch(request ->
+            request instanceof Write other
+                && other.call().ok()
+                && Math.abs(other.call().endMicros() - refused.call().endMicros()) <= LIMIT_MICROS
+                && other.call().node().equals(refused.call().node())
+                && other.batch().dataset().equals(refused.batch().dataset()));
   }
 
   /** A single write may fail, and so may those of a few seconds. */

@@ -296,6 +296,20 @@ class CheckerTest {
   }
 
   @Test
+  void andOnlyWhileTheNodeTakesOtherWritesOfThatDataset() {
+    story.events.add(new Event.Delete(story.call(200, 2), "other"));
+    long fromMicros = story.micros;
+    for (int cut = 3; cut < 20; cut++) {
+      story.write(
+          new Batch("other", cut, Story.NOW_MS, 5, false, null, false),
+          story.call(503, 0, 500_000, "since this connection was last used"));
+      story.write(200, cut);
+    }
+    story.duty(Event.Owed.TAKE_WRITES, fromMicros);
+    assertBroken(Promise.WRITES_GO_ON);
+  }
+
+  @Test
   void everyFailedWriteIsCountedThoughSingleOnesAreLawful() {
     long from = story.micros;
     for (int i = 0; i < 8; i++) {

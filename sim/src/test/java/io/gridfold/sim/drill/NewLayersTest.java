@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.ClusterStatus.TileStatus;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.client.Rig;
@@ -185,6 +186,22 @@ class NewLayersTest {
   /** Sizes and rates are a tenth of those of nodes of 512 MiB, on starved machines. */
   @Test
   void smallNodesOpenStreamsEnoughForTheirFeedWhileCutsAreSlow() {
+    // Single seconds range from half of the mean to half as much again.
+    long rate = rateWhileCutsAreSlow(world, 12);
+    assertTrue(rate > 80_000, () -> rate + " rows a second");
+  }
+
+  @Test
+  @ExpectedToFail("rows a second")
+  void andKeepUpWithItFromTheEighthSecondOn() {
+    // It shows in most seeds.
+    for (long seed = 1; seed <= 10; seed++) {
+      long rate = rateWhileCutsAreSlow(new World(seed), 3);
+      assertTrue(rate > 75_000, () -> rate + " rows a second");
+    }
+  }
+
+  private long rateWhileCutsAreSlow(World world, int seconds) {
     Settings small = Settings.standard(256 << 20);
     Settings settings =
         small
@@ -196,11 +213,8 @@ class NewLayersTest {
     Fleet fleet = feed(rig, 80_000, 100, 0);
     world.runFor(8 * SECONDS);
     long before = fleet.acknowledgedRows();
-    // Single seconds range from half of the mean to half as much again.
-    world.runFor(12 * SECONDS);
-
-    long rate = (fleet.acknowledgedRows() - before) / 12;
-    assertTrue(rate > 80_000, () -> rate + " rows a second");
+    world.runFor(seconds * SECONDS);
+    return (fleet.acknowledgedRows() - before) / seconds;
   }
 
   /** The few pulls that remain are those of tiles that are being moved. */
