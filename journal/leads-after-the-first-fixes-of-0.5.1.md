@@ -23,3 +23,9 @@ These leads come from reading, unless they say otherwise. None has a test.
 
 - If the newest manifest is lost, or deleted as advised, a next backup with another `--parallel` or `--full`, or of another cluster, deletes its objects. They may have readings that have expired since.
 - Folders from before a dataset's first backup are tied to its series only by shared readings. If that dataset is deleted first, a plain restore still has it.
+
+## Input
+
+- `ExportSources` asks other datasets, so one that gives 503 may hold up the import of text that looks like its export.
+- Seen once: `tag.heading=gps.bearing` for the flat key `gps_bearing` stores null.
+- A row with a decimal point, an unquoted decimal comma and an empty last field now loads as a row that ends in a comma. 0.5.0 refused both.
