@@ -6,9 +6,9 @@
 
 **Cause.** Only a note showed that a folder had [passed its first check](../stamped-folders.md#a-late-node-of-an-earlier-release). The other two stops are meant: going on could acknowledge what is not on disk, or hide lost writes.
 
-**Fix.** A manifest that names an entry of this ledger shows the same. The guarantee now names the stops that are meant, as its own table of limits partly did.
+**Fix.** A manifest that names an entry of this ledger shows the same. The guarantee now names the stops that are meant, as its own table of limits partly did. For those this is a narrower promise, and no fix.
 
-**What is left.** A node that has saved no tile since the upgrade, but has new chunks, still stops if it loses every note. Nothing tells it from a folder of another history.
+**What is left.** A node that has saved no tile since the upgrade, but has new chunks, still stops if it loses every note. No fix has been built for that, and `evenIfItHasSavedNoTileSinceTheUpgrade` is expected to fail.
 
 **Cost.** None.
 

@@ -2,7 +2,9 @@ package io.gridfold.cli.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.ManualNodes;
@@ -168,12 +170,37 @@ class OldFoldersIT {
 
   @Test
   void anUpgradedNodeOutlivesTheLossOfAllItsNotes() throws Exception {
+    loseAllNotes(true);
+  }
+
+  @Test
+  void evenIfItHasSavedNoTileSinceTheUpgrade() throws Exception {
+    var broken =
+        assertThrows(AssertionError.class, () -> loseAllNotes(false), "the known issue is gone");
+    assertTrue(broken.getMessage().contains("readings of another stream"), broken.getMessage());
+    abort("A known issue: the node stops");
+  }
+
+  private void loseAllNotes(boolean saved) throws Exception {
     Path release = Path.of("src/test/folders/0.4.1");
-    try (var cluster = TestCluster.start(copy(release), 3, "--set", "checkpoint=1s")) {
+    try (var cluster =
+        TestCluster.start(copy(release), 3, "--set", saved ? "checkpoint=1s" : "checkpoint=1h")) {
       cluster.write(0, "later", "sensor,time,lat,lon,value\nnew,2025-03-04T08:00:00Z,52,13,1\n");
-      Gridfold.await(
-          "a trim", () -> cluster.json(0, "/v1/status").get("buffer_bytes").asLong() == 0);
+      if (saved) {
+        Gridfold.await(
+            "a trim", () -> cluster.json(0, "/v1/status").get("buffer_bytes").asLong() == 0);
+      } else {
+        // A yes shows that the other two have the write.
+        Gridfold.await(
+            "three copies",
+            () -> cluster.get(0, "/v1/nodes/node-0/may-stop").body().contains("\"may_stop\":true"));
+      }
       cluster.kill(1);
+      try (var files = Files.walk(Path.of(cluster.node(1).dir(), "tiles"))) {
+        for (Path manifest : files.filter(file -> !saved && file.endsWith("manifest")).toList()) {
+          Files.delete(manifest);
+        }
+      }
       for (String part : List.of("ledger", "tiles", "intake")) {
         Files.delete(Path.of(cluster.node(1).dir(), part, "chain"));
         Files.deleteIfExists(Path.of(cluster.node(1).dir(), part, "chain-recent"));
