@@ -15,13 +15,19 @@ import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.merge.MergeMessage.Slices;
 import io.gridfold.merge.Slice;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.sim.check.Reading;
+import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.tile.TileMessage.AskBytes;
 import io.gridfold.tile.TileMessage.CopyOffer;
+import io.gridfold.tile.TileMessage.Read;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A node acts on nothing that is ahead of its map, behind it, or not yet confirmed. */
@@ -81,6 +87,41 @@ class OutOfStepTest {
 
     assertFalse(changed.isEmpty());
     scene.finish();
+  }
+
+  /** No cut touches the tile meanwhile, so only its narrower box shows that rows are gone. */
+  @Test
+  void aReadThatARetentionHasOvertakenIsNotAnsweredAtItsOldCut() {
+    var scene = new Scene(1, Scene.oneTile(), 4);
+    long dayAgo = scene.world.nowMillis() - 86_400_000;
+    scene.write(
+        scene.rig.anyNode(),
+        IntStream.range(0, 50).mapToObj(i -> new Reading("car", dayAgo, i, i, 1)).toList());
+    scene.awaitTrim();
+    List<Member> replicas = scene.replicas();
+    Member gateway =
+        scene.nodes().stream().filter(node -> !replicas.contains(node)).findAny().orElseThrow();
+    var held = new ArrayList<Message>();
+    scene
+        .world
+        .network()
+        .setDelay((_, _, message) -> message instanceof Read && held.add(message) ? SECONDS : 0);
+    var outcomes = new ArrayList<Boolean>();
+    scene
+        .rig
+        .client()
+        .aggregate(
+            gateway,
+            scene.dataset,
+            List.of(Buckets.of(Box.ALL)),
+            Scrutiny.SCAN,
+            _ -> {},
+            outcomes::add);
+    assertTrue(scene.world.runUntil(() -> !held.isEmpty(), SECONDS));
+    scene.rig.client().setRetention(replicas.getFirst(), scene.dataset, 3_600_000);
+    scene.world.runFor(4 * SECONDS);
+    assertEquals(List.of(true), outcomes);
+    assertEquals(1, scene.rig.history().check().exact());
   }
 
   @Test
