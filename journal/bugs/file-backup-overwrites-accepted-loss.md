@@ -11,4 +11,4 @@ Comparing numbers of readings would not do, since a feed hides a loss and a rete
 
 **Cost.** One `--overwrite`, even after the file has been merged back. Damage to that dataset's older objects then takes `--full`. A loss that was accepted before every node ran 0.5.1 is not recorded.
 
-**Tests.** `BackupFileTest`, `AcceptedLossTest` and `ArchiveTest.anObjectThatIsBrieflyMissingAfterAnAcceptedLossIsNotGivenUp`. `known-issues/file-backup-overwrites-accepted-loss.py` holds.
+**Tests.** `BackupFileTest`, `AcceptedLossTest` and `ArchiveTest.anObjectThatIsBrieflyMissingAfterAnAcceptedLossIsNotGivenUp`. The first and last fail with the comparison taken out. `known-issues/file-backup-overwrites-accepted-loss.py` holds.
