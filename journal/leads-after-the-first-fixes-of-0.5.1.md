@@ -21,8 +21,8 @@ These leads come from reading, unless they say otherwise. None has a test.
 
 ## Backups
 
-- If the newest manifest is lost, or deleted as advised, a next backup with another `--parallel` or `--full`, or of another cluster, deletes its objects. They may have readings that have expired since.
-- Folders from before a dataset's first backup are tied to its series only by shared readings. If that dataset is deleted first, a plain restore still has it.
+- If a restore cannot fetch the cluster's catalog, it says so and leaves no note anywhere.
+- `restore --merge` of 0.5.0 does not end a restore that the new command began.
 
 ## Input
 
