@@ -11,7 +11,7 @@
 | attempt | result |
 | --- | --- |
 | only writes that had surely stored nothing | 3 of 402 requests still got 503 |
-| refuse a write that is in doubt and skips rows with the same exception | an independent test found that it was served anew without end. It now gets 503 |
+| refuse a write that is in doubt and skips rows with the same exception | an independent test found that it was served anew without end. It now gets 503, and only if the two tries took different rows |
 | keep every body that its reservation covers | a node held four large writes at once, where a test asks for five |
 
 **Cost.** A write keeps its text until it is acknowledged, while half of the memory for requests is free and its first reservation covers that. Otherwise it still gets 503, as the largest writes do.

@@ -2,9 +2,12 @@ package io.gridfold.http;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
+import io.gridfold.reading.RowHash;
+import io.gridfold.reading.Rows;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,9 @@ final class KeptRequest {
 
   /** The lowest cut at which an earlier try may have stored its rows. */
   private long earliestCut = Long.MAX_VALUE;
+
+  private long doubtedDigest;
+  private @Nullable Rows storing;
 
   KeptRequest(Exchange exchange) {
     this.exchange = exchange;
@@ -71,6 +77,7 @@ final class KeptRequest {
 
   void forget() {
     endpoint = null;
+    storing = null;
     body = null;
   }
 
@@ -80,10 +87,26 @@ final class KeptRequest {
       return false;
     }
     earliestCut = Math.min(earliestCut, changed.earliestCut);
+    if (storing != null && changed.earliestCut != Long.MAX_VALUE) {
+      doubtedDigest = digest(storing);
+    }
+    storing = null;
     return endpoint != null && (body == null ? 0 : body.length()) == exchange.bodyBytes();
   }
 
-  boolean isInDoubt() {
+  void onStoring(Rows rows) {
+    storing = rows;
+  }
+
+  boolean mayHaveStoredOtherThan(Rows rows) {
+    return isInDoubt() && digest(rows) != doubtedDigest;
+  }
+
+  private static long digest(Rows rows) {
+    return IntStream.range(0, rows.size()).mapToLong(row -> RowHash.of(rows, row)).sum();
+  }
+
+  private boolean isInDoubt() {
     return earliestCut != Long.MAX_VALUE;
   }
 

@@ -123,11 +123,11 @@ record WriteEndpoint(
   }
 
   private void store(Exchange exchange, WriteRequest write, Parsed parsed) {
-    if (parsed.rejected() > 0 && exchange.kept.isInDoubt()) {
-      // The earlier try may have stored the rows that this one would call rejected.
+    if (parsed.rejected() > 0 && exchange.kept.mayHaveStoredOtherThan(parsed.rows())) {
       throw HttpError.of(new Refusal.TagsChanged());
     }
     Rows rows = parsed.rows();
+    exchange.kept.onStoring(rows);
     CompletableFuture<Service.Written> stored =
         rows.size() == 0
             ? storeNothing(write)

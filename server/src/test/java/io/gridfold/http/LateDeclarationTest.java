@@ -57,6 +57,16 @@ class LateDeclarationTest {
         .refused(503, "tags have just changed");
   }
 
+  @Test
+  void unlessBothTriesRejectedThem() throws InterruptedException {
+    node.service.doubtedCut = 1;
+    String rows = TestNode.HEADER + "a,1767600000000,52.5,13.4,30\nb,never,52.5,13.4,30\n";
+    var reply =
+        declareAmid(() ->
+            node.send("POST", TURNS + "readings?on_error=skip", rows, "Content-Type", "text/csv"));
+    assertEquals(1, reply.ok().required("rejected").intValue());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"aggregate?", "grid?bbox=13,52,14,53&", "readings?"})
   void aQueryByAnOlderTagIsAnswered(String path) throws InterruptedException {
