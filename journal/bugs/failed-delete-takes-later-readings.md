@@ -14,6 +14,6 @@
 
 **Cost.** Often one more request, and 6 s for a failure. Under a feed, a person who copies the number from a 428 by hand has 5 s.
 
-**What is left.** A leader whose two clocks both stand still (`FrozenLeaderTest`, expected to fail): it has the same bytes at the same times as for a request that was just sent. A cluster in which a node still runs 0.5.0, as an independent test showed. That node gives the request a fresh cut when it wakes, so no newer leader can tell.
+**What is left.** A leader whose two clocks both stand still (`FrozenLeaderTest`, expected to fail): it has the same bytes at the same times as for a request that was just sent. Left to try: a deletion in two requests, of which the first closes the dataset to writes. A cluster in which a node still runs 0.5.0, as an independent test showed. That node gives the request a fresh cut when it wakes, so no newer leader can tell.
 
 **Test.** `AdminCommandsTest.whatLayAtAPausedNodeDropsNoLaterReadings` and the two after it. `soDoesADeletionJustAfterAStall` asserted the old limit, and now sends the header. `aPlainDeletionThatAProxyHeldDropsNoLaterReadings` was expected to fail, and passes. Both forms of the script hold.

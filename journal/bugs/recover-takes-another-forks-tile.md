@@ -11,6 +11,6 @@
 **A longer trial.** A tile or a file of the buffer is now held against the chains of all its fork's folders. One from beyond all of them is read apart if its folder has a voter's current log, and no such log ends with that entry's writer.
 A sound file would have to be a whole change of leader ahead of its own node's log, and is then saved as `unnamed-N`.
 
-**What is left.** With only folders that have no current log, a longer trial's file looks like a sound one that was written after the last note and a change of leader. `soIsSuchATileInAFolderWithNoLog` is expected to fail. By the code, an identity file also still names the tiles if all three parts are a trial's.
+**What is left.** With only folders that have no current log, a longer trial's file looks like a sound one that was written after the last note and a change of leader. `soIsSuchATileInAFolderWithNoLog` is expected to fail. Left to try: saving every such file as `unnamed-N`, which would also rename sound ones. By the code, an identity file also still names the tiles if all three parts are a trial's.
 
 **Tests.** Three cases of `MixedFolderTest` fail without the fix. So do `aTileOfALongerTrialIsReadApart` and `soIsAFileOfItsBuffer`.
