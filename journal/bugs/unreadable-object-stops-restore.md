@@ -11,3 +11,5 @@
 **Cost.** One listing for each failed read.
 
 **Tests.** `BackupFaultsTest.aFailedReadIsTheObjectsFaultOnlyWhileTheStoreAnswers`, `anOnlyCopyThatCannotBeReadIsGivenUpOnlyOnTheOperatorsWord` and `anUnreadableManifestHidesNoEarlierOne`. They fail on 0.5.0. Both scripts hold.
+
+**Its two scripts were replaced.** They counted the dataset after a restore that had exited with 1, which [now gets 503](unfinished-restore-answers.md). Those in `known-issues` first give the rest up, as the manual says, and then ask for the exact count.
