@@ -6,6 +6,6 @@
 
 **Cause.** The new notes had another form in the same folder.
 
-**Fix.** They have a folder of their own.
+**Fix.** They have the old fields too. A folder of their own was tried first, but 0.5.0 then missed a deletion (`old-backup-misses-new-note`).
 
-**Test.** `ArchiveTest.aRestoreLeavesNoNoteWhereTheLastReleaseWouldMisreadIt` fails without the fix.
+**Test.** `ArchiveTest.aRestoresNotesHaveWhatTheLastReleaseReads` fails without the fix.

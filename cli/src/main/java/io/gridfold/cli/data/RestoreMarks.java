@@ -47,16 +47,11 @@ final class RestoreMarks {
     this.choice = choice;
   }
 
-  /**
-   * Marks the datasets that exist, but not one that is only mended, or whose restore is resumed.
-   */
+  /** Marks the datasets that exist, but not one that has had or asked for all these readings. */
   void beginMerges(Listing listing) throws IOException {
     List<String> datasets =
         plan.datasets().stream()
-            .filter(one ->
-                listing.ids().containsKey(one)
-                    && !plan.times(one).isEmpty()
-                    && ownMarks(listing, one).isEmpty())
+            .filter(one -> listing.ids().containsKey(one) && !plan.times(one).isEmpty())
             .toList();
     Set<String> known = datasets.isEmpty() ? Set.of() : known();
     datasets.stream()

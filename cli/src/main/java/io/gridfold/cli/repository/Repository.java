@@ -17,8 +17,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -42,10 +44,7 @@ public final class Repository implements Closeable {
   private static final String MANIFESTS = "manifests";
   private static final String PARTS = "parts";
   private static final String SWEEPS = "sweeps";
-  private static final String FIRST_RESTORES = "restores";
-
-  /** Release 0.5.0 would fail on these notes, and does not look here. */
-  private static final String RESTORES = "restores/2";
+  private static final String RESTORES = "restores";
 
   private static final String READINGS = "readings";
   private static final String JSON_END = ".json.gz";
@@ -244,11 +243,13 @@ public final class Repository implements Closeable {
       throws IOException {
     var state = new ClusterState(cluster, catalog);
     var restores = new ArrayList<Restore>();
+    var ids = new TreeMap<String, String>();
     int newest = newestBackup();
     restored.stream()
         .collect(Collectors.groupingBy(Series::name))
         .forEach((name, some) -> {
           if (state.named(name) instanceof Service.DatasetInfo dataset) {
+            ids.put(name, String.valueOf(state.idOf(dataset)));
             // A write is acknowledged even if its readings are too old to be stored.
             long leastMillis = loaded ? ClusterState.droppedBefore(dataset, 0) : 0;
             restores.add(
@@ -259,8 +260,10 @@ public final class Repository implements Closeable {
                     newest));
           }
         });
+    // A backup by release 0.5.0 reads "at" and "ids", and a later one only "all".
     store.putIfAbsent(
-        RESTORES + "/" + cluster + "/" + randomName() + JSON_END, toBytes(new Restores(restores)));
+        RESTORES + "/" + cluster + "/" + randomName() + JSON_END,
+        toBytes(Map.of("all", restores, "at", state.moment, "ids", ids)));
   }
 
   /** Those of some series with objects that a cluster's datasets have never had or asked for. */
@@ -271,7 +274,16 @@ public final class Repository implements Closeable {
     return some.stream()
         .filter(one ->
             state.find(one.source()) == null
-                && one.objects().stream().anyMatch(object -> living.asked(object).isEmpty()))
+                && one.objects().stream()
+                    .anyMatch(object ->
+                        living
+                            .asked(object)
+                            .filter(target ->
+                                target.horizonMillis()
+                                    <= Math.max(
+                                        object.keptFromMillis(),
+                                        Objects.requireNonNull(state.find(target)).horizonMillis()))
+                            .isEmpty()))
         .toList();
   }
 
@@ -279,14 +291,12 @@ public final class Repository implements Closeable {
   Restores restores(ClusterState state, List<Series> series, Consumer<String> onDamage)
       throws IOException {
     var restores = new ArrayList<>(Origins.restores(state, series));
-    var keys = new TreeSet<>(store.list(RESTORES + "/" + state.cluster).keySet());
-    keys.addAll(store.list(FIRST_RESTORES + "/" + state.cluster).keySet());
-    for (String key : keys) {
+    for (String key : store.list(RESTORES + "/" + state.cluster).keySet()) {
       try {
         if (key.endsWith(JSON_END)) {
           JsonNode note = readJson(key);
           restores.addAll(
-              note.has("ids")
+              !note.has("all")
                   ? JSON.treeToValue(note, FirstFormat.Note.class).restores(series, state.cluster)
                   : JSON.treeToValue(note, Restores.class).all());
         }

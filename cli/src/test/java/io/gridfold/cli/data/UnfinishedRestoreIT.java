@@ -105,6 +105,18 @@ class UnfinishedRestoreIT {
   }
 
   @Test
+  void aRunThatWantsMoreTimesThanTheBrokenOneMarksThoseToo() throws Exception {
+    Files.move(repository.resolve("readings"), dir.resolve("away"));
+    for (String from : List.of("--from=now-1d", "--from=0")) {
+      assertEquals(
+          1,
+          Gridfold.run("restore", repository, "--as=back", "--merge", from, "--url", cluster.urls())
+              .status());
+    }
+    assertEquals(503, cluster.get(0, "/v1/datasets/back/aggregate?to=now-2d").statusCode());
+  }
+
+  @Test
   void aMergeIntoTheSavedDatasetItselfRefusesNothing() throws Exception {
     Files.delete(secondObject());
     assertEquals(

@@ -6,14 +6,18 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.repository.MadeUpCluster.Reading;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
 
 /** What becomes of the readings that only a repository holds. */
 class ArchiveTest extends BackupRig {
@@ -444,11 +448,30 @@ class ArchiveTest extends BackupRig {
   }
 
   @Test
-  void aRestoreLeavesNoNoteWhereTheLastReleaseWouldMisreadIt() throws IOException {
+  void aRestoresNotesHaveWhatTheLastReleaseReads() throws IOException {
     archive();
     restore("speed", true);
-    assertEquals(2, store.list("restores").size());
-    assertEquals(Set.of(), store.list("restores/" + cluster.id).keySet());
+    assertEquals(2, store.list("restores/" + cluster.id).size());
+    for (String key : store.keys("restores/")) {
+      var note =
+          new JsonMapper()
+              .readValue(
+                  new GZIPInputStream(new ByteArrayInputStream(store.objects.get(key))),
+                  FirstFormat.Note.class);
+      assertEquals(Map.of("speed", "1"), note.ids());
+      assertTrue(note.at().leadsTo(cluster.catalog()));
+    }
+  }
+
+  @Test
+  void whatWasTooOldForARestoreIsNewOnceTheRetentionIsLonger() throws IOException {
+    archive();
+    cluster = new MadeUpCluster();
+    restore("speed", true);
+    List<Series> saved = newest().series();
+    assertEquals(List.of(), new Repository(store).newTo(cluster.id, cluster.catalog(), saved));
+    cluster.retain("speed", 0);
+    assertEquals(saved, new Repository(store).newTo(cluster.id, cluster.catalog(), saved));
   }
 
   @Test
