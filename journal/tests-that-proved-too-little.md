@@ -6,7 +6,7 @@ No restored test showed lost data or a wrong answer. "Other seeds" are runs with
 ## Planted bugs
 
 The five that were in doubt were run first, and then 257 others on a7733d99, of which six more escaped. Each row below was then seen caught.
-Of the 41 that need `SimulationTest`, four were run and caught. The rest, and the two that need `SyncsIT`, were not run.
+The 41 that need `SimulationTest` were all caught on 238934aa, and so were the two that need `SyncsIT`, later. `answer-outside-the-kept-box` took ten minutes of seeds, so `OutOfStepTest` now stages it.
 
 | planted bug | why it escaped | now |
 | --- | --- | --- |
@@ -58,6 +58,7 @@ Three bugs were added, and are caught: `doubt-a-checkpoint-that-is-newer-than-it
 | `MergeDrillsTest` | Six seeds gave 389,000 to 396,000 rows, around the old limit of 390,000. That is [the beat's](one-beat.md) cost |
 | `HotIndexTest` | The old limit of a twentieth still fails: amid disorder a search scans 21 to 24% of its rows. That costs only time, and has no test that is expected to fail |
 | `IncrementTest`, `CutsAndTagsTest` | Without slabs they keep the old limit. With them a head's rows share a cut, and no row may be missing |
+| [the race in `Link.prefer`](bugs/a-link-named-a-process-that-it-had-left.md) | No test forces it yet. A connection must open between a call and the task that it queues |
 | `HarmedFilesTest` | `LoneLogTest` flips every bit |
 | three scripts of mixed folders that went from three nodes to one | `TwoForksTest.soIsAPartOfAFolder` mixes folders among three and five nodes, but only in the simulation |
 
