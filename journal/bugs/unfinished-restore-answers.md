@@ -18,7 +18,7 @@ They are periods and not one time, and objects now know their last reading's tim
 | `backup-of-unfinished-restore-looks-whole` | files and manifests carry the marks |
 | `resumed-restore-refuses-for-ever`, with `--from now-1d` | a run with the same `--from` also ends the times that have left its window |
 
-A second test found two merges that set no mark: one of more times than the broken run (`aRunThatWantsMoreTimesThanTheBrokenOneMarksThoseToo`), and one after a longer retention (`whatWasTooOldForARestoreIsNewOnceTheRetentionIsLonger`). Both now do. A resumed restore with `--as` so closes its loaded times again, unless it is given `--to`.
+A second test found two merges that set no mark: one of more times than the broken run (`aRunThatWantsMoreTimesThanTheBrokenOneMarksThoseToo`), and one after a longer retention (`whatWasTooOldForARestoreIsNewOnceTheRetentionIsLonger`). Both now do, and so does one of less than an hour (`aMergeOfPartOfAnHourMarksIt`). A resumed restore with `--as` so closes its loaded times again, unless it is given `--to`.
 
 **Cost.** Those queries wait for the restore, also in a live dataset into which another's backup is merged. Each dataset takes an admin command every 5 s while it loads. A restore that is given up needs `DELETE /v1/datasets/NAME/restore`.
 

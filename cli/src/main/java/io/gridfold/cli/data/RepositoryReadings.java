@@ -203,9 +203,10 @@ final class RepositoryReadings implements SavedReadings {
     if (choice.renames()) {
       return Set.of();
     }
+    Set<HourObject> wanted = items.stream().map(Item::object).collect(Collectors.toSet());
     var known = new HashSet<>(catalog.ids().keySet());
     repository
-        .newTo(cluster, catalog, chosen.stream().map(this::withinTimes).toList())
+        .newTo(cluster, catalog, chosen.stream().map(one -> one.only(wanted::contains)).toList())
         .forEach(one -> known.remove(one.name()));
     return known;
   }

@@ -117,6 +117,28 @@ class UnfinishedRestoreIT {
   }
 
   @Test
+  void aMergeOfPartOfAnHourMarksIt() throws Exception {
+    cluster.write(0, "speed", Samples.HEADER + "a,2021-01-01T00:59:00Z,1,2,3\n");
+    Gridfold.run("backup", "--to", repository, "--url", cluster.urls()).succeeded();
+    Files.move(repository.resolve("readings"), dir.resolve("away"));
+    try (var next = TestCluster.start(dir.resolve("new"), 1)) {
+      next.write(0, "speed", Samples.csv(0, 1));
+      assertEquals(
+          1,
+          Gridfold.run(
+                  "restore",
+                  repository,
+                  "--merge",
+                  "--from=2021-01-01T00:30:00Z",
+                  "--to=2021-01-01T01:00:00Z",
+                  "--url",
+                  next.urls())
+              .status());
+      assertRefuses(next, "speed");
+    }
+  }
+
+  @Test
   void aMergeIntoTheSavedDatasetItselfRefusesNothing() throws Exception {
     Files.delete(secondObject());
     assertEquals(
