@@ -26,9 +26,8 @@ record RowWidth(CsvLayout layout, InputOptions options) {
    *
    * @param filled the cells up to the last that is not empty
    * @param hasHalves whether two neighbouring cells may be the halves of one number
-   * @param hasPoint whether the position or the value has a decimal point
    */
-  @Nullable String fault(int cells, int filled, boolean hasHalves, boolean hasPoint) {
+  @Nullable String fault(int cells, int filled, boolean hasHalves) {
     int columns = layout.fields().length;
     if (cells < least()) {
       return count(cells, columns);
@@ -42,12 +41,7 @@ record RowWidth(CsvLayout layout, InputOptions options) {
               ? ""
               : ". To pass over cells, add a comma to columns= for each, or end it with ,...");
     }
-    // With decimal commas, 52,13,47.5, would both mix two marks and lack its last field.
-    boolean fitsOnlyAsItIs =
-        hasPoint
-            && filled == least()
-            && (layout.fields()[filled - 1] & options.neededFields()) != 0;
-    if (hasHalves && !fitsOnlyAsItIs && commasMaySplit() && (cells > columns || filled > least())) {
+    if (hasHalves && commasMaySplit() && (cells > columns || filled > least())) {
       return count(cells, least())
           + "; put quotes around a decimal comma, or give decimal=point if there is none";
     }

@@ -14,11 +14,10 @@ class SavedFilesTest {
   private static final String START = "sensor,time,lat,lon,value\na,2024-03-05T08:00:00Z,";
 
   @Test
-  void aRowWithADecimalPointMayHaveWholeDegreesAndEndInAComma() {
-    for (String numbers : List.of("52,13,47.5", "52.5,13,47")) {
-      assertEquals(read(CSV, START + numbers), read(CSV, START + numbers + ",\n"));
-    }
-    for (String split : List.of("52,5,13,\n", "52.5,13.4,47,5,\n")) {
+  void wholeDegreesInARowThatEndsInACommaMayBeADecimalComma() {
+    assertEquals(
+        read(CSV, START + "52,13,47.5"), read(CSV, START + "52,13,47.5,\n", "decimal=point"));
+    for (String split : List.of("52,5,13.4,\n", "52,5,13,\n", "52.5,13.4,47,5,\n")) {
       assertThrows(BadInputException.class, () -> read(CSV, START + split));
     }
   }
