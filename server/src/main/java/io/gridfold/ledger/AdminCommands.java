@@ -87,6 +87,7 @@ public final class AdminCommands {
     noteTags();
     reopenings.onSnapshot(context.map());
     trials = new QuantityTrials(context);
+    trials.noteNames();
     sender = new Pacer(context.loop(), () -> REPEAT_NANOS, this::repeat);
     stalls = new Stalls(context, this::lastCut);
     context.view().onAdvance(this::onAdvance);
@@ -223,6 +224,7 @@ public final class AdminCommands {
     if (cut != lastCut) {
       stalls.look();
       noteTags();
+      trials.noteNames();
       lastCut = cut;
       if (context.view().change() instanceof Change change) {
         reopenings.onCommands(change);

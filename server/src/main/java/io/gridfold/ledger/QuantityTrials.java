@@ -26,6 +26,19 @@ final class QuantityTrials {
     this.context = context;
   }
 
+  /** A name's first minute may have been at another node, as behind a balancer. */
+  void noteNames() {
+    long nowNanos = context.nowNanos();
+    for (Dataset dataset : context.map().datasets()) {
+      if (!dataset.quantity().isEmpty() && isOnTrial(dataset)) {
+        for (String name : Quantities.of(dataset).names()) {
+          feeds.putIfAbsent(
+              new Feed(dataset.id(), Quantities.nameIn(name)), new Seen(1, nowNanos, nowNanos));
+        }
+      }
+    }
+  }
+
   /** Takes note of a write, and gives what it must claim. */
   String claimOf(String name, String quantity) {
     Dataset dataset = context.map().dataset(name);

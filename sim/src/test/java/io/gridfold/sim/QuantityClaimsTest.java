@@ -87,6 +87,16 @@ class QuantityClaimsTest {
   }
 
   @Test
+  void aSlowFeedThatComesToAnotherNodeEachTimeIsKept() {
+    fill("speed");
+    await(one.claimQuantity("speed", "trucks")).join();
+    world.runFor(180 * SECONDS);
+    await(other.claimQuantity("speed", "trucks")).join();
+    await(one.claimQuantity("speed", "speed")).join();
+    await(one.claimQuantity("speed", "trucks")).join();
+  }
+
+  @Test
   void aLineThatIsNamedLikeSuchADatasetEndsItsTrialAtOnce() {
     fill("speed");
     await(one.claimQuantity("speed", "cars")).join();
