@@ -8,7 +8,7 @@ It ran no script on real nodes, built none of the fixes below, and did not repea
 | what | was the old one wrong? | verdict |
 | --- | --- | --- |
 | `aStrayLineIsRefusedJustAfterARestore` | | It marks a **regression** as expected to fail. a7733d99 refused that line, and [a fix](bugs/stray-line-locks-out-another-name.md) now averages it in, as 0.5.0 did |
-| the rule for a row that ends in a comma | It refused sound rows | A **regression** with no test or row in the README: `52,5,13.4,` with no value now loads as latitude 52, longitude 5 |
+| the rule for a row that ends in a comma | It refused sound rows | A **regression** with no test or row in the README: `52,5,13.4,` with no value loaded as latitude 52, longitude 5. It has since been undone |
 | `DutyCheck` | Yes, it counted a documented 503 | In a run, its first form passed 1,996 refusals in a row of one dataset. It is now bounded, but one acknowledged write within 5.5 s still excuses any number |
 | `LoadShedderTest`, clients that await answers | It contradicted another case | Its load is cut from 100,000 queries to 59,000. In a run of the old form, 39,478 were refused. The changelog names the change |
 | `merge-lag-refuses-queries` | No | The name now has an easier drill, and is listed as holding though it has never run. The old drill is an open bug |

@@ -28,4 +28,3 @@ These leads come from reading, unless they say otherwise. None has a test.
 
 - `ExportSources` asks other datasets, so one that gives 503 may hold up the import of text that looks like its export.
 - Seen once: `tag.heading=gps.bearing` for the flat key `gps_bearing` stores null.
-- A row with a decimal point, an unquoted decimal comma and an empty last field now loads as a row that ends in a comma. 0.5.0 refused both.

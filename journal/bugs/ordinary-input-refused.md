@@ -4,8 +4,7 @@
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
-| `52,13,47.5,` was called a decimal comma | any whole number before digits counted | not if a number has a point, and the other meaning would lack its last field too | `SavedFilesTest` |
-| a date that is kept as its midnight could not join a clock | the texts were only joined | the midnight is dropped | the same |
+| a date that is kept as its midnight could not join a clock | the texts were only joined | the midnight is dropped | `SavedFilesTest` |
 | a timestamp in the year 56134 got the advice to give a pattern | it passed for another spelling | the message names the unit | the same |
 | `InfluxDBClientFactory.createV1` got 401 or 400 | it sends `Token user:password` and the bucket `speed/` | both are read, and `speed/autogen`. Another name after the slash may be another quantity | `InfluxTest` |
 | a `Reading` with the undeclared tags `west` and `north` was rejected | they passed for hemispheres | the client sends `hemispheres=none` | `KeptTagsIT.aReadingsTagsAreNoHemispheres` |
@@ -15,6 +14,7 @@
 
 - **Text with two meanings.** `18:07-05:00`, a note with two wide lines, optional last cells, a comment with cells, and cut exports with no seal keep [their proofs](../text-with-two-meanings.md).
   The same goes for damage that leaves valid input: a rounded id that is written in full is also an id, and a lone `W` is also a heading.
+- **`52,13,47.5,` is called a decimal comma.** A rule that let it load was undone: an independent check showed that `52,5,13.4,`, which lacks its value, then loaded wrongly. The message names `decimal=point`.
 - **Two ingests that first start together at `latest`.** Each picks its starts before it looks for a commit and finds none. So whichever wins, no start is later than the log's end at the group's first commit,
   and nothing that is sent after a start was announced is skipped. This is from reading.
 - **An import that stops at a second quantity** has claimed the first, and has stored its rows, so the claim is true.

@@ -19,3 +19,5 @@ so no rule takes the second line of one pair and refuses that of the other. `aSt
 **Test.** `QuantityClaimsTest.noFirstLineLocksTheFeedOutOfADatasetThatHasReadings` and `aLineThatIsNamedLikeSuchADatasetEndsItsTrialAtOnce`, seen to fail without the fix. The script now holds.
 
 **A second independent test** found that a feed of one write in five minutes stayed on trial for 45, since ten writes were counted and not the time. A review found that a stray name was kept for good. The first test above now has both cases, each seen to fail before its fix.
+
+**A third** found that a slow feed behind a balancer was refused after the trial, since each node counted only its own minutes. A name's appearance in the ledger now counts as its first minute at every node: `aSlowFeedThatComesToAnotherNodeEachTimeIsKept`.
