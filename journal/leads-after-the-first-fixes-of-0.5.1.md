@@ -28,3 +28,7 @@ These leads come from reading, unless they say otherwise. None has a test.
 
 - `ExportSources` asks other datasets, so one that gives 503 may hold up the import of text that looks like its export.
 - Seen once: `tag.heading=gps.bearing` for the flat key `gps_bearing` stores null.
+
+## Tags
+
+- A record flagged 28 exports for a null tag. The one write that was traced had timed out at a paused node, and may have counted just before the tag was declared. Stage a write that is held across a declaration.
