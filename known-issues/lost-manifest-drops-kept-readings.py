@@ -1,4 +1,4 @@
-"""The newest manifest is damaged and deleted, as advised. The next backup must take over its objects.
+"""The newest manifest is lost, or with --damaged cut short. The next backup must keep its objects.
 
 A dataset was deleted in between. With --full, a retention drops its readings instead, and the lost backup was a full one.
 In the control the manifest stays sound.
@@ -27,8 +27,8 @@ def trial() -> Verdict:
     if not CONTROL:
         manifest = repository / "manifests/00000002.json.gz"
         manifest.write_bytes(manifest.read_bytes()[:50])
-        command(node, *backup, status=1)
-        manifest.unlink()
+        if "--damaged" not in sys.argv:
+            manifest.unlink()
     command(node, *backup)
     command(node, "restore", repository, "--dataset=speed", "--as=old")
     found = count(node, "old")

@@ -8,6 +8,6 @@
 
 **Fix.** A backup's notes of its parts stay until the next manifest, so a run that takes the same number tops them up. That needs the same cluster, `--parallel` and `--full`.
 
-**Open.** Otherwise they are still deleted (`OpenBackupBugsTest.aNewClusterTakesOverALostManifestsObjects`). The parts' notes lack the tags and retention. A second copy of the manifest was not tried.
+**Later.** Otherwise they were still deleted, so each manifest got [a copy](lost-manifest-drops-kept-readings.md). The notes now count only if that is lost too.
 
 **Test.** `ArchiveTest.theNextBackupTakesOverTheObjectsOfALostManifest` fails without the fix.

@@ -63,12 +63,12 @@ public final class BackupRun {
     this.notes = notes;
     number = repository.newestBackup() + 1;
     try {
-      base = number == 1 ? Manifest.NONE : repository.manifest(number - 1);
+      base = number == 1 ? Manifest.NONE : repository.manifest(number - 1, notes);
     } catch (DamagedObjectException e) {
       throw new IOException(
           e.getMessage()
               + (e.mayPass() ? ". If that lasts, delete" : ". Delete")
-              + " it, and the next backup builds on the one before",
+              + " both. The next backup then builds on the one before, and may delete what only the lost one had",
           e);
     }
     fetcher = new Fetcher(repository, source, cluster, number, notes);

@@ -19,4 +19,12 @@ public final class DamagedObjectException extends IOException {
   boolean mayPass() {
     return getCause() != null;
   }
+
+  /** This and the damage to another copy, which may pass if either does. */
+  DamagedObjectException and(DamagedObjectException other) {
+    String both = getMessage() + ", and " + other.getMessage();
+    return mayPass() || other.mayPass()
+        ? new DamagedObjectException(both, this)
+        : new DamagedObjectException(both);
+  }
 }

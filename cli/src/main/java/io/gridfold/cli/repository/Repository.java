@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +29,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -42,6 +44,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Repository implements Closeable {
   private static final int KEPT_MANIFESTS = 7;
   private static final String MANIFESTS = "manifests";
+  private static final String COPIES = "copies";
   private static final String PARTS = "parts";
   private static final String SWEEPS = "sweeps";
   private static final String RESTORES = "restores";
@@ -55,7 +58,7 @@ public final class Repository implements Closeable {
   /** Nothing else is ever deleted. */
   private static final Pattern OWN_KEY =
       Pattern.compile(
-          "(?:manifests/|parts/|sweeps/|readings/[\\w.-]+/[-\\d]+/\\d\\dT\\d\\d-)(\\d{8})(?:-\\w+)?\\.(?:rows|json\\.gz(?:\\.\\w+\\.part)?)");
+          "(?:manifests/|copies/|parts/|sweeps/|readings/[\\w.-]+/[-\\d]+/\\d\\dT\\d\\d-)(\\d{8})(?:-\\w+)?\\.(?:rows|json\\.gz(?:\\.\\w+\\.part)?)");
 
   /** Another run has taken a backup's number. */
   static final class OvertakenException extends IOException {
@@ -86,8 +89,8 @@ public final class Repository implements Closeable {
         randomName());
   }
 
-  private static String manifestKey(int backup) {
-    return String.format(Locale.ROOT, "%s/%08d%s", MANIFESTS, backup, JSON_END);
+  private static String manifestKey(String folder, int backup) {
+    return String.format(Locale.ROOT, "%s/%08d%s", folder, backup, JSON_END);
   }
 
   /** The backup that wrote an object, or 0 if it is a stranger's. */
@@ -99,10 +102,13 @@ public final class Repository implements Closeable {
   /** The backups' numbers, the newest first. */
   private List<Integer> backups() throws IOException {
     List<Integer> numbers =
-        store.list(MANIFESTS).descendingKeySet().stream()
+        Stream.of(store.list(MANIFESTS), store.list(COPIES))
+            .flatMap(sizes -> sizes.keySet().stream())
             .filter(key -> key.endsWith(JSON_END))
             .map(Repository::backupOf)
             .filter(number -> number > 0)
+            .distinct()
+            .sorted(Comparator.reverseOrder())
             .toList();
     if (!numbers.isEmpty()) {
       hadBackups = true;
@@ -123,14 +129,33 @@ public final class Repository implements Closeable {
   }
 
   Manifest manifest(int backup) throws IOException {
-    JsonNode tree = readJson(manifestKey(backup));
+    return manifest(backup, _ -> {});
+  }
+
+  /** Reads the copy if it must, and then says so. */
+  Manifest manifest(int backup, Consumer<String> onDamage) throws IOException {
+    try {
+      return readManifest(manifestKey(MANIFESTS, backup));
+    } catch (DamagedObjectException first) {
+      try {
+        Manifest copy = readManifest(manifestKey(COPIES, backup));
+        onDamage.accept(first.getMessage() + ". Its copy is used.");
+        return copy;
+      } catch (DamagedObjectException second) {
+        throw first.and(second);
+      }
+    }
+  }
+
+  private Manifest readManifest(String key) throws IOException {
+    JsonNode tree = readJson(key);
     return switch (tree.path("format").asInt()) {
-      case 1 -> JSON.treeToValue(tree, FirstFormat.class).asManifest(backup);
+      case 1 -> JSON.treeToValue(tree, FirstFormat.class).asManifest(backupOf(key));
       case Manifest.FORMAT -> JSON.treeToValue(tree, Manifest.class);
       default ->
           throw new IOException(
               "%s/%s has format %s, and this Gridfold reads formats up to %d"
-                  .formatted(store, manifestKey(backup), tree.path("format"), Manifest.FORMAT));
+                  .formatted(store, key, tree.path("format"), Manifest.FORMAT));
     };
   }
 
@@ -185,12 +210,14 @@ public final class Repository implements Closeable {
         throw new IOException("%s has lost %s, which was just written".formatted(store, object));
       }
     }
-    if (!store.putIfAbsent(manifestKey(manifest.number()), toBytes(manifest))) {
+    byte[] bytes = toBytes(manifest);
+    if (!store.putIfAbsent(manifestKey(MANIFESTS, manifest.number()), bytes)) {
       throw overtaken();
     }
     if (newestBackup() < manifest.number()) {
       throw new IOException(store + " does not list the manifest that was just written");
     }
+    store.putIfAbsent(manifestKey(COPIES, manifest.number()), bytes);
   }
 
   void requireUntaken(int backup) throws IOException {
@@ -370,18 +397,19 @@ public final class Repository implements Closeable {
       if (whole < KEPT_MANIFESTS) {
         Manifest manifest = manifest(kept);
         whole += manifest.isWhole() ? 1 : 0;
-        needed.add(manifestKey(kept));
+        needed.add(manifestKey(MANIFESTS, kept));
+        needed.add(manifestKey(COPIES, kept));
         manifest.objects().forEach(object -> needed.add(object.key()));
       }
     }
-    if (!needed.contains(manifestKey(backup))) {
+    if (!needed.contains(manifestKey(MANIFESTS, backup))) {
       throw new IOException(store + " no longer lists backup " + backup + " among its newest");
     }
-    // If this manifest is lost, the next backup takes its number, and so tops up its parts.
+    // If both manifests are lost, the next backup takes this number, and so tops up its parts.
     store.list(PARTS).keySet().stream().filter(key -> backupOf(key) == backup).forEach(needed::add);
     Predicate<String> isSpare =
         key -> backupOf(key) > 0 && backupOf(key) <= backup && !needed.contains(key);
-    for (String folder : List.of(MANIFESTS, PARTS, SWEEPS, READINGS)) {
+    for (String folder : List.of(COPIES, MANIFESTS, PARTS, SWEEPS, READINGS)) {
       for (String key : store.list(folder).keySet()) {
         if (isSpare.test(key)) {
           store.delete(key);

@@ -481,8 +481,37 @@ class ArchiveTest extends BackupRig {
     backUp(400);
     cluster.retain("speed", 30);
     store.objects.remove(store.keys("manifests/").getLast());
+    store.objects.remove(store.keys("copies/").getLast());
     backUp(400);
     assertEquals(Set.of(old), kept());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"manifests/,true", "manifests/,false", "copies/,true", "copies/,false"})
+  void oneLostOrDamagedManifestCostsNoReading(String folder, boolean lost) throws IOException {
+    backUp(400);
+    old = cluster.write("speed", 100);
+    recent = cluster.write("noise", 1);
+    assertTrue(backUp(400, true));
+    cluster.retain("speed", 30);
+    cluster.delete("noise");
+    store.objects.computeIfPresent(
+        folder + "00000002.json.gz", (_, _) -> lost ? null : new byte[9]);
+    assertEquals(Set.of(old, recent), kept());
+    backUp(400);
+    assertEquals(Set.of(old, recent), kept());
+  }
+
+  @Test
+  void aNewClusterTakesOverALostManifestsObjects() throws IOException {
+    backUp(400);
+    recent = cluster.write("speed", 1);
+    backUp(400);
+    store.objects.remove(store.keys("manifests/").getLast());
+    cluster = new MadeUpCluster();
+    backUp(400);
+    assertEquals(Set.of(recent), kept());
+    assertTrue(notes.stream().anyMatch(note -> note.endsWith("Its copy is used.")));
   }
 
   @Test

@@ -143,6 +143,8 @@ class BackupFaultsTest extends BackupRig {
     cluster.write("speed", 1);
     backUp(0);
     failReadsOf(store.keys("manifests/").getLast());
+    assertEquals(2, newest().number());
+    store.flip(store.keys("copies/").getLast());
     assertEquals(first, new Repository(store).find(OptionalLong.of(first.cut())));
     assertThrows(IOException.class, this::newest);
   }

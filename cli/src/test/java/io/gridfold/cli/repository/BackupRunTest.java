@@ -258,6 +258,7 @@ class BackupRunTest {
       backUp(0);
     }
     assertEquals(7, store().list("manifests").size());
+    assertEquals(7, store().list("copies").size());
     assertEquals(7 + 1, store().list("readings").size());
     assertEquals(Set.of(4L), restore(repository().find(OptionalLong.of(4))));
     assertThrows(IOException.class, () -> repository().find(OptionalLong.of(3)));
@@ -328,6 +329,8 @@ class BackupRunTest {
     }
     Path newest = dir.resolve(store().list("manifests").lastKey());
     Files.write(newest, Arrays.copyOf(Files.readAllBytes(newest), 30));
+    assertEquals(held(), restore());
+    Files.delete(dir.resolve(store().list("copies").lastKey()));
     assertTrue(
         assertThrows(IOException.class, this::restore).getMessage().contains("--cut 1 is of"));
     assertThrows(IOException.class, () -> backUp(0));

@@ -4,24 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-import io.gridfold.cli.repository.MadeUpCluster.Reading;
 import java.io.IOException;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** These are expected to fail, so they count as skipped. */
 class OpenBackupBugsTest extends BackupRig {
-  @Test
-  void aNewClusterTakesOverALostManifestsObjects() throws IOException {
-    backUp(400);
-    Reading reading = cluster.write("speed", 1);
-    backUp(400);
-    store.objects.remove(store.keys("manifests/").getLast());
-    cluster = new MadeUpCluster();
-    backUp(400);
-    expectToDiffer(Set.of(reading), kept());
-  }
-
   @Test
   void aDeletionOnFoldersFromBeforeTheFirstBackupCounts() throws IOException {
     cluster.write("speed", 1);
