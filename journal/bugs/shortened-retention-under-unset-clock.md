@@ -1,13 +1,15 @@
-# A retention that is shortened under unset clocks lags
-
-**Open. No fix has been tried.**
+# A retention that was shortened under unset clocks lagged
 
 **Found by** an independent test of the fixes of clocks.
 
 **How it showed.** After 365 days became 7, readings of 100 days still counted. 0.5.0 has it too.
 
-**Cause,** by reading. `Retention.plan` infers unset clocks from the horizon, but the earlier retention left a true one.
+**Cause.** `Retention.plan` inferred unset clocks from the horizon, but the earlier retention had left a true one.
 
-**To try.** Record in the ledger that the clocks were unset.
+**Fix.** The command notes in the dataset that the clocks were unset. The horizon moves, and the note goes, the first time that all are set.
 
-**Test.** `known-issues/shortened-retention-under-unset-clock.py`, which is expected to fail.
+**Not chosen.** Raising the horizon by as much as the retention shrinks needs no note. But it would drop too much if the horizon was ahead, as after a longer retention amid an upgrade.
+
+**Cost.** A field in the ledger, at feature level 2.
+
+**Test.** `RetentionTest.soDoesAShorterOneThoughAllRestartAndItTrustsNoLaterJump`, seen to fail without the fix. The script holds.

@@ -105,7 +105,7 @@ final class CommandRunner implements Policy {
         }
         case RETAIN ->
             new HorizonMoves(context, heartbeats, draft)
-                .set(
+                .command(
                     Objects.requireNonNull(dataset),
                     command.retentionMillis(),
                     Objects.requireNonNull(clocks));

@@ -27,6 +27,18 @@ record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft draft) {
                 && after.horizonMillis() < before.horizonMillis());
   }
 
+  /**
+   * Runs an operator's command, which trusts the clocks, or else the first time that they are set
+   * to.
+   */
+  void command(Dataset dataset, long retentionMillis, Clocks clocks) {
+    boolean awaits =
+        retentionMillis > 0
+            && ClusterClock.isUnset(clocks.agreedMillis())
+            && draft.map.has(Feature.AWAITED_CLOCKS);
+    set(dataset.awaitingClocks(awaits), retentionMillis, clocks);
+  }
+
   /** Sets a retention, and puts the horizon where it belongs at once. */
   void set(Dataset dataset, long retentionMillis, Clocks clocks) {
     long horizonMillis =

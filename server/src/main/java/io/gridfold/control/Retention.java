@@ -76,11 +76,11 @@ final class Retention implements Policy {
       for (Dataset dataset : draft.map.datasets()) {
         long retentionMillis = dataset.retentionMillis();
         long aheadMillis = dataset.horizonMillis() - clocks.highestHorizon(retentionMillis);
-        if (retentionMillis > 0
-            && ClusterClock.isUnset(dataset.horizonMillis() + retentionMillis)
-            && !ClusterClock.isUnset(clocks.earliestMillis())) {
-          // It was set while the clocks were not, so this is the first time that it can be placed.
-          moves.raise(dataset, retentionMillis, clocks.lowestHorizon(retentionMillis));
+        if (awaitsClocks(dataset) && !ClusterClock.isUnset(clocks.earliestMillis())) {
+          moves.raise(
+              dataset.awaitingClocks(false),
+              retentionMillis,
+              Math.max(dataset.horizonMillis(), clocks.lowestHorizon(retentionMillis)));
         } else if (aheadMillis <= Math.min(retentionMillis, stepMillis(dataset))) {
           follow(dataset, clocks, moves);
         } else if (draft.map.has(Feature.FALLING_HORIZONS)
@@ -89,6 +89,13 @@ final class Retention implements Policy {
         }
       }
     }
+  }
+
+  /** A dataset that was made with its retention has no note, but its horizon shows the same. */
+  private static boolean awaitsClocks(Dataset dataset) {
+    return dataset.awaitsClocks()
+        || (dataset.retentionMillis() > 0
+            && ClusterClock.isUnset(dataset.horizonMillis() + dataset.retentionMillis()));
   }
 
   private void follow(Dataset dataset, Clocks clocks, HorizonMoves moves) {

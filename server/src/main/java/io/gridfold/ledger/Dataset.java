@@ -28,6 +28,8 @@ import java.util.stream.Stream;
  * @param unrestored the times that its restore has yet to load, as {@link Unrestored#text} gives
  *     them
  * @param lostAt the last cut that accepted a loss of its readings, or 0
+ * @param awaitsClocks its retention was set while the clocks were not, so its horizon has yet to
+ *     move
  */
 public record Dataset(
     @JsonProperty("id") int id,
@@ -50,7 +52,9 @@ public record Dataset(
         @JsonInclude(JsonInclude.Include.NON_EMPTY)
         @JsonSetter(nulls = Nulls.AS_EMPTY)
         String unrestored,
-    @JsonProperty("lostAt") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lostAt) {
+    @JsonProperty("lostAt") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lostAt,
+    @JsonProperty("awaitsClocks") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean awaitsClocks) {
   public static final int MAX_COUNT = 1_000;
 
   /**
@@ -63,7 +67,7 @@ public record Dataset(
       @JsonProperty("nextStream") int nextStream) {}
 
   public Dataset(int id, String name, long retentionMillis, long horizonMillis) {
-    this(id, name, retentionMillis, horizonMillis, List.of(), "", "", "", 0);
+    this(id, name, retentionMillis, horizonMillis, List.of(), "", "", "", 0, false);
   }
 
   public Dataset with(Tags newTags) {
@@ -76,23 +80,65 @@ public record Dataset(
         newTags.text(),
         quantity,
         unrestored,
-        lostAt);
+        lostAt,
+        awaitsClocks);
   }
 
   public Dataset measuring(String newQuantity) {
     return new Dataset(
-        id, name, retentionMillis, horizonMillis, drops, tags, newQuantity, unrestored, lostAt);
+        id,
+        name,
+        retentionMillis,
+        horizonMillis,
+        drops,
+        tags,
+        newQuantity,
+        unrestored,
+        lostAt,
+        awaitsClocks);
   }
 
   public Dataset after(RestoreStep step) {
     Unrestored times = step.applyTo(Unrestored.parse(unrestored));
     return new Dataset(
-        id, name, retentionMillis, horizonMillis, drops, tags, quantity, times.text(), lostAt);
+        id,
+        name,
+        retentionMillis,
+        horizonMillis,
+        drops,
+        tags,
+        quantity,
+        times.text(),
+        lostAt,
+        awaitsClocks);
   }
 
   public Dataset withLossAt(long cut) {
     return new Dataset(
-        id, name, retentionMillis, horizonMillis, drops, tags, quantity, unrestored, cut);
+        id,
+        name,
+        retentionMillis,
+        horizonMillis,
+        drops,
+        tags,
+        quantity,
+        unrestored,
+        cut,
+        awaitsClocks);
+  }
+
+  public Dataset awaitingClocks(boolean awaits) {
+    return new Dataset(
+        id,
+        name,
+        retentionMillis,
+        horizonMillis,
+        drops,
+        tags,
+        quantity,
+        unrestored,
+        lostAt,
+        awaits);
   }
 
   /** Throws a refusal if a restore has yet to load readings of a box's times. */
@@ -125,7 +171,8 @@ public record Dataset(
         tags,
         quantity,
         unrestored,
-        lostAt);
+        lostAt,
+        awaitsClocks);
   }
 
   public Dataset lowered(long newRetentionMillis, long newHorizonMillis, Change.NextIds next) {
@@ -139,7 +186,8 @@ public record Dataset(
         tags,
         quantity,
         unrestored,
-        lostAt);
+        lostAt,
+        awaitsClocks);
   }
 
   /** The earliest time that counts in a tile's files. */

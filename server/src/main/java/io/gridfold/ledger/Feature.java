@@ -50,6 +50,9 @@ public enum Feature {
   /** The ledger lists the nodes that it went on without after a reboot. */
   UNHEARD_NODES(2),
 
+  /** A dataset notes that its retention was set while the clocks were not. */
+  AWAITED_CLOCKS(2),
+
   /** A dataset keeps the quantity of its first line of line protocol. */
   QUANTITIES(2);
 

@@ -11,7 +11,10 @@ import java.util.stream.Stream;
 public record Quantities(Stage stage, List<String> names) {
   private static final int MOST_NAMES = 8;
 
-  /** Comes before the name in a claim that ends a trial. No quantity has any of these marks. */
+  /**
+   * Comes before the name in a claim that ends a trial or a guess. No quantity has any of these
+   * marks.
+   */
   private static final String LASTING = "!";
 
   /** Comes before a name on trial that has come again, in its claim and among the names. */
@@ -20,7 +23,10 @@ public record Quantities(Stage stage, List<String> names) {
   /** How sure the names are. */
   public enum Stage {
     SETTLED(""),
-    /** The dataset existed and was empty. Its one name yields to the dataset's own. */
+    /**
+     * The dataset existed and was empty. Its one name yields to the dataset's own, until it comes
+     * again.
+     */
     GUESSED("?"),
     /** It takes further names, until a feed has lasted or a line is named like the dataset. */
     ON_TRIAL("*");
@@ -53,6 +59,10 @@ public record Quantities(Stage stage, List<String> names) {
     return AGAIN + name;
   }
 
+  boolean guess(String name) {
+    return stage == Stage.GUESSED && names.contains(name);
+  }
+
   /** For a message. */
   String listed() {
     return nameIn(String.join(", ", names));
@@ -64,9 +74,9 @@ public record Quantities(Stage stage, List<String> names) {
 
   /** Whether the claim would change nothing. */
   boolean show(String claim) {
-    return stage == Stage.ON_TRIAL
-        ? names.contains(claim) || names.contains(again(claim))
-        : names.contains(nameIn(claim));
+    return stage == Stage.SETTLED
+        ? names.contains(nameIn(claim))
+        : names.contains(claim) || names.contains(again(claim));
   }
 
   boolean allow(String claim, String dataset) {
@@ -84,7 +94,7 @@ public record Quantities(Stage stage, List<String> names) {
       return stage.mark + String.join(",", names);
     }
     if (stage != Stage.ON_TRIAL && !(names.isEmpty() && hasReadings)) {
-      return Stage.GUESSED.mark + name;
+      return claim.startsWith(LASTING) || name.equals(dataset) ? name : Stage.GUESSED.mark + name;
     }
     Stream<String> others = names.stream().filter(other -> !nameIn(other).equals(name));
     if (claim.startsWith(LASTING) || name.equals(dataset)) {

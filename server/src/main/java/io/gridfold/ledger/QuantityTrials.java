@@ -42,6 +42,9 @@ final class QuantityTrials {
   /** Takes note of a write, and gives what it must claim. */
   String claimOf(String name, String quantity) {
     Dataset dataset = context.map().dataset(name);
+    if (dataset != null && Quantities.of(dataset).guess(quantity)) {
+      return Quantities.lasting(quantity);
+    }
     if (dataset == null || !isOnTrial(dataset) || !Quantities.of(dataset).allow(quantity, name)) {
       return quantity;
     }

@@ -17,8 +17,28 @@ class SavedFilesTest {
   void wholeDegreesInARowThatEndsInACommaMayBeADecimalComma() {
     assertEquals(
         read(CSV, START + "52,13,47.5"), read(CSV, START + "52,13,47.5,\n", "decimal=point"));
-    for (String split : List.of("52,5,13.4,\n", "52,5,13,\n", "52.5,13.4,47,5,\n")) {
+    for (String split : List.of("52,5,13.4,\n", "52,5,13,\n", "52.5,13,47,\n", "52.5,13.4,47,5,\n")) {
       assertThrows(BadInputException.class, () -> read(CSV, START + split));
+    }
+  }
+
+  @Test
+  void soMayThoseOfATimeOrAnUnreadColumnIfTheLastOneMayBeEmpty() {
+    for (String split :
+        List.of(
+            "sensor,lat,lon,time,value,note\na,52.5,13.4,2026-01-05 08:00:00,250,47.5,\n",
+            "sensor,time,lat,lon,odometer,value,note\na,2026-01-05,52.5,13.4,12,345,47.5,\n",
+            "sensor,time,accuracy,lat,lon,value,note\na,2026-01-05T08:00Z,3,5,52.5,13.4,47.5,\n")) {
+      assertTrue(
+          assertThrows(BadInputException.class, () -> read(CSV, split, "tz=UTC"))
+              .reason()
+              .contains("decimal comma"));
+    }
+    for (String sound :
+        List.of(
+            "sensor,lat,lon,time,satellites,value\n17,52.5,13.4,1767600000000,7,47",
+            "sensor,time,lat,lon,value,satellites,bearing\n17,1767600000000,52.5,13.4,47.5,7,90")) {
+      assertEquals(read(CSV, sound), read(CSV, sound + ",\n"));
     }
   }
 

@@ -247,6 +247,22 @@ class RetentionTest {
   }
 
   @Test
+  void soDoesAShorterOneThoughAllRestartAndItTrustsNoLaterJump() {
+    write(200, 100, 1);
+    retain(365 * DAY);
+    skewAllClocks(-World.EPOCH_MILLIS);
+    world.runFor(2 * SECONDS);
+    retain(7 * DAY);
+    outage(SECONDS);
+    skewAllClocks(0);
+    world.runFor(10 * SECONDS);
+    assertEquals(1, count());
+    skewAllClocks(30 * DAY);
+    world.runFor(10 * SECONDS);
+    assertEquals(1, count());
+  }
+
+  @Test
   void afterAnOutageTheHorizonLagsAndCatchesUp() {
     retain(60_000);
     long before = horizon();
