@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -47,13 +49,18 @@ class HeapSoakIT {
   private final CountDownLatch over = new CountDownLatch(1);
   private final List<Future<?>> running = new ArrayList<>();
   private final Queue<Socket> unread = new ConcurrentLinkedQueue<>();
-  private final AtomicLong sentRows = new AtomicLong();
-  private final AtomicLong confirmedRows = new AtomicLong();
+  private final Set<Batch> sent = ConcurrentHashMap.newKeySet();
+  private final Set<Batch> confirmed = ConcurrentHashMap.newKeySet();
 
   @AutoClose("shutdownNow")
   private final ExecutorService clients = Executors.newCachedThreadPool();
 
   @AutoClose private TestCluster cluster;
+
+  /**
+   * Quick nodes let a fleet come round within a second. Its rows are then the same, and count once.
+   */
+  private record Batch(int fleet, long second) {}
 
   private interface Step {
     void run(int number) throws Exception;
@@ -91,7 +98,11 @@ class HeapSoakIT {
     }
     String reply = insist(Ask.of("a count", 200, "GET /v1/datasets/feed/aggregate")).start();
     long count = Long.parseLong(reply.replaceAll("(?s).*\"count\":([0-9]+).*", "$1"));
-    assertTrue(count >= confirmedRows.get() && count <= sentRows.get(), reply);
+    long confirmedRows = (long) confirmed.size() * FEED_ROWS;
+    long sentRows = (long) sent.size() * FEED_ROWS;
+    assertTrue(
+        count >= confirmedRows && count <= sentRows,
+        "%d rows were sent and %d confirmed: %s".formatted(sentRows, confirmedRows, reply));
     assertAllRun();
   }
 
@@ -122,10 +133,11 @@ class HeapSoakIT {
     repeat(
         100,
         at -> {
-          sentRows.addAndGet(FEED_ROWS);
-          Ask write =
-              write("feed", fleets.get(at % fleets.size()), System.currentTimeMillis() / 1000);
-          confirmedRows.addAndGet(tryOnce(at, write).isPassing() ? 0 : FEED_ROWS);
+          var batch = new Batch(at % fleets.size(), System.currentTimeMillis() / 1000);
+          sent.add(batch);
+          if (!tryOnce(at, write("feed", fleets.get(batch.fleet()), batch.second())).isPassing()) {
+            confirmed.add(batch);
+          }
         });
     repeat(1_000, this::leaveAnExportUnread);
     Ask bad =
