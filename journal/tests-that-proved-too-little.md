@@ -29,7 +29,7 @@ Three bugs were added, and are caught: `doubt-a-checkpoint-that-is-newer-than-it
 | test | what was loose | now | run |
 | --- | --- | --- | --- |
 | `chaos` | It sent no tags | A further dataset gets tags after its first rows, and the others' load is unchanged. Exports, restored backups and the read-back compare tags, queries filter on them, and stored rows are sent again with others | `TagsCheckTest`. Three real runs had no wrong answer, and 139 to 180 filtered ones each |
-| `writes-go-on` in `chaos` | **It is looser now.** The first of those runs broke it, with 60 of [the 503s on kept connections](bugs/held-write-revives-deleted-readings.md) in 6.5 s. Two runs without tags had 54 and 59 failed writes, so a series is chance | That 503 is counted apart, if its dataset was deleted or lengthened earlier, and its node acknowledges a write of that dataset within 5.5 s. The first form lacked that bound, which an independent check found | `CheckerTest` |
+| `writes-go-on` in `chaos` | **It is looser now.** The first of those runs broke it, with 60 of [the 503s on kept connections](bugs/held-write-revives-deleted-readings.md) in 6.5 s. Two runs without tags had 54 and 59 failed writes, so a series is chance | That 503 is counted apart, if its dataset was deleted or lengthened earlier, and its node takes that very write within 5.5 s. The writer sends it again at once. Independent checks found that two earlier forms let one acknowledgement, or none, excuse any number | `CheckerTest` |
 | the steps drill | It had no `DRAIN` or `REPAIR` on five machines. In three more layouts the node that left held no tile, so nothing moved | Five machines get a sixth node, and datasets are added until the node holds a tile | half of those tasks' trials, 1,124 |
 | `HorizonAudit` | It excused every fall once wrong clocks had ever been a majority | Only while they are, or were within 30 s, or if the horizon was ahead of the true time. A rise past the true time needs such a majority too | `SimulationTest`, and the tests of retention and clocks |
 | `SlowCopyTest` | Seven cases ran only without slabs | Six run both ways, three of them at an eighth of the pace, as the tile is that much smaller. On some seeds so thin a feed keeps no slab. The tight disk has a case that asserts its slabs. Two faults of the test were mended: it counted an offer that was sent twice as a top-up, and it fixed its deadline before the last offer was known | the tight disk on 7 other seeds; the others on 3 to 10 |

@@ -93,9 +93,8 @@ final class DutyCheck {
   }
 
   /**
-   * The API gives those a 503 in a sound cluster too, once on each connection. The record does not
-   * show connections, so one is excused only if its node takes other writes of that dataset within
-   * five seconds.
+   * The API gives those a 503 in a sound cluster too, once on each connection. One is excused only
+   * if its node then takes that very write, within five seconds.
    */
   private static List<Request> withoutOutdated(
       List<Request> some, List<Request> all, Verdict verdict) {
@@ -114,23 +113,27 @@ final class DutyCheck {
     var rest = new ArrayList<>(some);
     rest.removeIf(request ->
         request instanceof Write write
-            && write.call().status() == 503
-            && write.call().error().contains("since this connection was last used")
+            && write.call().cameByOldConnection()
             && reopenedMicros.getOrDefault(write.batch().dataset(), Long.MAX_VALUE)
                 < write.call().endMicros()
-            && isAmidAcknowledged(write, all));
+            && isThenTaken(write, all));
     verdict.count(OUTDATED_WRITES, some.size() - rest.size());
     return rest;
   }
 
-  private static boolean isAmidAcknowledged(Write refused, List<Request> all) {
+  private static boolean isThenTaken(Write refused, List<Request> all) {
     return all.stream()
         .anyMatch(request ->
             request instanceof Write other
-                && other.call().ok()
-                && Math.abs(other.call().endMicros() - refused.call().endMicros()) <= LIMIT_MICROS
+                && isServed(other.call())
+                && other.call().startMicros() >= refused.call().endMicros()
+                && other.call().endMicros() - refused.call().startMicros() <= LIMIT_MICROS
                 && other.call().node().equals(refused.call().node())
-                && other.batch().dataset().equals(refused.batch().dataset()));
+                && other.batch().equals(refused.batch()));
+  }
+
+  private static boolean isServed(Call write) {
+    return write.ok() || write.status() == 400;
   }
 
   /** A single write may fail, and so may those of a few seconds. */
@@ -140,7 +143,7 @@ final class DutyCheck {
         LongStream.concat(
                 Checker.only(Write.class, begun).stream()
                     .map(Write::call)
-                    .filter(call -> !call.ok() && call.status() != 400)
+                    .filter(call -> !isServed(call))
                     .filter(call -> call.endMicros() <= duty.toMicros())
                     .mapToLong(Call::startMicros),
                 unsent.stream().filter(Unsent::wasWrite).mapToLong(Unsent::atMicros))

@@ -21,6 +21,11 @@ public record Call(
     return status >= 400 && status < 500;
   }
 
+  /** Whether its connection was older than a deletion or a longer retention. */
+  public boolean cameByOldConnection() {
+    return status == 503 && error.contains("since this connection was last used");
+  }
+
   /** Whether the node vouched for the state of the store: 404 is an answer too. */
   public boolean answered() {
     return ok() || status == 404;

@@ -27,6 +27,9 @@ final class Writers {
   private static final int ATTEMPTS = 4;
   private static final int REMEMBERED = 64;
 
+  /** More than are kept to one node. Each refuses one write, which is then sent again at once. */
+  private static final int OLD_CONNECTIONS = 1_000;
+
   private record Slot(String dataset, int index) {}
 
   private final Api api;
@@ -148,19 +151,25 @@ final class Writers {
                   api.request(node, path)
                       .header("Content-Type", form.contentType)
                       .POST(BodyPublishers.ofByteArray(bytes));
-              Api.Reply reply =
-                  api.json(node, gzip ? request.header("Content-Encoding", "gzip") : request);
-              history.add(
-                  new Event.Write(
-                      reply.call(),
-                      batch,
-                      rows.size(),
-                      spoil ? form.lineOf(badIndex) : 0,
-                      skip,
-                      reply.body().path("accepted").asLong(0),
-                      reply.body().path("rejected").asLong(0),
-                      reply.body().path("expired").asLong(0),
-                      reply.body().path("earliest_cut").asLong(reply.call().cut())));
+              if (gzip) {
+                request.header("Content-Encoding", "gzip");
+              }
+              Api.Reply reply;
+              int connections = 0;
+              do {
+                reply = api.json(node, request);
+                history.add(
+                    new Event.Write(
+                        reply.call(),
+                        batch,
+                        rows.size(),
+                        spoil ? form.lineOf(badIndex) : 0,
+                        skip,
+                        reply.body().path("accepted").asLong(0),
+                        reply.body().path("rejected").asLong(0),
+                        reply.body().path("expired").asLong(0),
+                        reply.body().path("earliest_cut").asLong(reply.call().cut())));
+              } while (reply.call().cameByOldConnection() && ++connections < OLD_CONNECTIONS);
               stored.set(reply.call().ok());
             });
     if (!sent) {

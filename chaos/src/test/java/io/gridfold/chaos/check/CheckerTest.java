@@ -288,20 +288,20 @@ class CheckerTest {
     story.events.add(new Event.Retain(story.call(200, 3), dataset, days * 86_400_000));
     long fromMicros = story.micros;
     for (int cut = 4; cut < 20; cut++) {
-      story.write(story.batch(5, false), story.call(503, 0, 500_000, error));
-      story.write(200, cut);
+      Batch batch = story.write(story.batch(5, false), story.call(503, 0, 500_000, error));
+      story.write(batch, story.call(200, cut));
     }
     story.duty(Event.Owed.TAKE_WRITES, fromMicros);
     assertEquals(broken, story.broken().contains(Promise.WRITES_GO_ON));
   }
 
   @Test
-  void andOnlyWhileTheNodeTakesOtherWritesOfThatDataset() {
-    story.events.add(new Event.Delete(story.call(200, 2), "other"));
+  void andOnlyIfTheNodeThenTakesThatVeryWrite() {
+    story.events.add(new Event.Delete(story.call(200, 2), Story.DATASET));
     long fromMicros = story.micros;
     for (int cut = 3; cut < 20; cut++) {
       story.write(
-          new Batch("other", cut, Story.NOW_MS, 5, false, null, false),
+          story.batch(5, false),
           story.call(503, 0, 500_000, "since this connection was last used"));
       story.write(200, cut);
     }
