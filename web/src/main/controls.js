@@ -61,6 +61,15 @@ function showSummary() {
   });
 }
 
+/**
+ * A field shows only minutes, so an unchanged one keeps the link's seconds.
+ * @param {"from" | "to"} bound
+ */
+function typedTime(bound) {
+  const local = field(bound).value;
+  return local === localTime(state[bound]) ? state[bound] : local && new Date(local).toISOString();
+}
+
 function showTime() {
   element("zone").textContent = ZONE;
   field("range").addEventListener("change", () => {
@@ -69,12 +78,11 @@ function showTime() {
   });
   for (const bound of ["from", "to"]) {
     field(bound).addEventListener("change", () => {
-      const local = field(bound).value;
       if (isReversed("from", "to"))
         return complain("To is before From, so the time stays as it was.");
       // Each keystroke is a change, and those in one field are one step for Back.
       const typing = field(bound).dataset.link === location.hash;
-      (typing ? update : go)({ [bound]: local && new Date(local).toISOString() });
+      (typing ? update : go)({ from: typedTime("from"), to: typedTime("to") });
       field(bound).dataset.link = location.hash;
     });
   }

@@ -72,6 +72,17 @@ export function testTime() {
     await page.waitForURL(/range=all.*map=/);
   });
 
+  pageTest("a later time can be typed from left to right", async (visit) => {
+    await write("typed", `a,${Date.parse("2024-01-01T14:30:00Z")},50,10,1\n`);
+    const hour = "range=between&from=2024-01-01T08:00:00Z&to=2024-01-01T09:00:00Z";
+    const page = await visit(`${url}/#dataset=typed&${hour}&box=9,49,11,51`, { timezoneId: "UTC" });
+    await shows(page, "#region-count", /^0$/);
+    await page.fill("#from", "2024-01-01T14:00");
+    await page.fill("#to", "2024-01-01T15:00");
+    assert.equal(await page.inputValue("#from"), "2024-01-01T14:00");
+    await shows(page, "#region-count", /^1$/);
+  });
+
   pageTest("the chart has last week's average and one scale, and names its zone", async (visit) => {
     const rows = [0, 1, 2, 3].map((i) => {
       // The clocks went forward in between, so the same time of day is 167 hours before.
