@@ -18,8 +18,7 @@
 **Cost.** Behind nginx, a query whose client has gone runs to its end, 5 s at most. Streams still end with their clients.
 That test also showed that the waiting queries use up Debian's 768 connections at about 145 requests a second, for the seconds until the first time-out. Patient clients did that before, and the old fault lasted the whole pause, so the fix stays, and the file says what to set.
 
-**What is left.** `nginx-pause-uses-up-connections`, and `nginx-keeps-paused-node-for-brief-writers`: with no query, nothing reaches the time-out.
-With queries a tenth of the requests still fail, probably since a write that nginx tries the node with clears its count of failures.
+[Brief writers, and the connections](nginx-keeps-paused-node-for-brief-writers.md), were mended later.
 
 **Tests.** `ProxyTest.evenIfItsClientsGiveUpFirst` and `aPostedQueryGoesOnFromASilentNode` failed with the old file. `theExampleNeverRepeatsAChangeThatHasReachedANode` now has writes too.
-`known-issues/nginx-keeps-paused-node-for-brief-clients.py` failed in one of six runs, so it is listed as open.
+`known-issues/nginx-keeps-paused-node-for-brief-clients.py` still failed in one of six runs.

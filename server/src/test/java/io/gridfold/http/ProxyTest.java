@@ -5,12 +5,18 @@ import static io.gridfold.http.TestNode.eventually;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,7 +69,8 @@ class ProxyTest {
     nginx =
         new ProcessBuilder("nginx", "-p", folder.toString(), "-c", "nginx.conf", "-e", "log")
             .start();
-    eventually("nginx listens", () -> Files.exists(folder.resolve("socket")));
+    // The socket's file appears a moment before it takes connections.
+    eventually("nginx listens", () -> Files.exists(folder.resolve("pid")));
   }
 
   @AfterEach
@@ -163,7 +170,8 @@ class ProxyTest {
           Files.readString(Path.of("../deploy/nginx.conf"))
               .replace("127.0.0.1:8400", "127.0.0.1:" + paused.getLocalPort())
               .replace("timeout 8s", "timeout 1s")
-              .replace("proxy_connect_timeout", "proxy_read_timeout 1s; proxy_connect_timeout"));
+              .replace(
+                  "proxy_http_version 1.1;", "proxy_http_version 1.1; proxy_read_timeout 1s;"));
       node.write(ROW).ok();
       List<String> before = List.copyOf(node.service.calls);
       String status =
@@ -209,11 +217,32 @@ class ProxyTest {
 
   /** The first node takes requests and stays silent, and nginx waits a second for it. */
   private void startProxyBefore(ServerSocket paused) throws Exception {
-    startProxy(
-        Files.readString(Path.of("../deploy/nginx.conf"))
-            .replace("127.0.0.1:8400", "127.0.0.1:" + paused.getLocalPort())
-            .replace("timeout 8s", "timeout 1s"));
+    startProxy(before(paused).replace("timeout 8s", "timeout 1s"));
     node.write(ROW).ok();
+  }
+
+  private static String before(ServerSocket first) throws IOException {
+    return Files.readString(Path.of("../deploy/nginx.conf"))
+        .replace("127.0.0.1:8400", "127.0.0.1:" + first.getLocalPort());
+  }
+
+  private SocketChannel sendWrite(String path) throws IOException {
+    String body = TestNode.HEADER + ROW;
+    var client = SocketChannel.open(UnixDomainSocketAddress.of(folder.resolve("socket")));
+    client.write(
+        StandardCharsets.UTF_8.encode(
+            "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/csv\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(path, body.length(), body)));
+    return client;
+  }
+
+  /** Waits until a request has begun to arrive. */
+  private static Socket accept(ServerSocket paused) throws IOException {
+    paused.setSoTimeout((int) LONG.toMillis());
+    Socket held = paused.accept();
+    held.setSoTimeout((int) LONG.toMillis());
+    assertNotEquals(-1, held.getInputStream().read());
+    return held;
   }
 
   @Test
@@ -225,6 +254,66 @@ class ProxyTest {
       Thread.sleep(1500);
       for (int i = 0; i < 4; i++) {
         assertEquals("200", status("PUT", SPEED));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SPEED + "/readings", "/write?db=speed"})
+  void orIfItsOnlyClientIsAWriterThatDoes(String path) throws Exception {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      startProxy(
+          before(paused)
+              .replace("timeout 8s", "timeout 1s")
+              .replace("max_conns", "fail_timeout=1h max_conns"));
+      try (SocketChannel client = sendWrite(path);
+          Socket held = accept(paused)) {
+        client.shutdownOutput();
+        held.getInputStream().readAllBytes();
+      }
+      for (int i = 0; i < 6; i++) {
+        status("GET", "/healthz");
+      }
+      paused.setSoTimeout(1);
+      assertThrows(SocketTimeoutException.class, paused::accept, "it was not passed over");
+    }
+  }
+
+  /** A deletion may have followed it, and the next node could not tell. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteThatIsDeclinedLateGoesOnUnlessItIsAbandoned(boolean abandoned) throws Exception {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      startProxy(
+          before(paused)
+              .replace("timeout 8s", "timeout 1m")
+              .replace("proxy_buffering", "access_log ended; proxy_buffering"));
+      try (SocketChannel client = sendWrite(SPEED + "/readings");
+          Socket held = accept(paused)) {
+        if (abandoned) {
+          client.shutdownOutput();
+        }
+        Thread.sleep(100);
+        held.getOutputStream()
+            .write(
+                "HTTP/1.1 502 No\r\nGridfold-Declined: unready\r\nConnection: close\r\n\r\n"
+                    .getBytes(StandardCharsets.UTF_8));
+        eventually("nginx ends it", () -> folder.resolve("ended").toFile().length() > 0);
+      }
+      assertEquals(abandoned ? 404 : 200, node.get(SPEED + "/aggregate").status());
+    }
+  }
+
+  @Test
+  void aSilentNodeHoldsOnlySoManyOfItsConnections() throws Exception {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      startProxy(
+          before(paused).replace("timeout 8s", "timeout 1m").replaceAll("conns=\\d+", "conns=1"));
+      try (var _ = sendWrite(SPEED + "/readings");
+          var _ = accept(paused)) {
+        for (int i = 0; i < 6; i++) {
+          assertEquals("200", status("GET", "/healthz", "-m", "30"));
+        }
       }
     }
   }
@@ -355,7 +444,8 @@ class ProxyTest {
           Files.readString(Path.of("../deploy/nginx.conf"))
               .replaceFirst("(?s)(gridfold_any.*?):8400", "$1:" + paused.getLocalPort())
               .replaceAll(":840[01]\\b", ":8402")
-              .replace("proxy_connect_timeout", "proxy_read_timeout 1s; proxy_connect_timeout"));
+              .replace(
+                  "proxy_http_version 1.1;", "proxy_http_version 1.1; proxy_read_timeout 1s;"));
       node.server.setObstacle("unready");
       assertEquals("503", status("PUT", SPEED));
       assertEquals(List.of(), node.service.calls);
