@@ -1,7 +1,7 @@
-"""A pair that keeps a trial's folder out must still do so when that node's process restarts. No machine reboots.
+"""A pair that keeps a trial's folder out must still do so when that node's process restarts.
 
 The trial runs on copies, with vouchers of its own, at the live addresses (or with --elsewhere at others).
-The control leaves the second start out.
+The control leaves the second start out. With --reboot, that node's machine reboots before each start.
 """
 import shutil
 import signal
@@ -34,12 +34,18 @@ def trial() -> Verdict:
 
     shutil.rmtree(a.dir)
     shutil.copytree(twins[0].dir, a.dir)
-    a.start()
+
+    def start_a() -> None:
+        if "--reboot" in sys.argv:
+            a.erase_voucher(copy_too=False)
+        a.start()
+
+    start_a()
     b.start()
     require("b to keep the trial out", lambda: "in a trial" in b.call("GET", "/readyz").text, 60)
     if not CONTROL:
         a.stop(signal.SIGTERM)
-        a.start()
+        start_a()
     if until(lambda: count(b), 40) is None:
         return False, "b still keeps the trial out"
     await_ready(b)

@@ -6,10 +6,18 @@
 
 **Cause.** Only a note showed that a folder had [passed its first check](../stamped-folders.md#a-late-node-of-an-earlier-release). The other two stops are meant: going on could acknowledge what is not on disk, or hide lost writes.
 
-**Fix.** A manifest that names an entry of this ledger shows the same. The guarantee now names the stops that are meant, as its own table of limits partly did. For those this is a narrower promise, and no fix.
+**Fix.** A manifest that names an entry of this ledger shows the same. So does a file of the buffer, whose end mark [names one](files-of-another-fork.md) from the first start of 0.5.1 on.
+The guarantee was narrowed for a time, which is no fix. It has the words of 0.5.0 again.
 
-**What is left.** A node that has saved no tile since the upgrade, but has new chunks, still stops if it loses every note. No fix has been built for that, and `evenIfItHasSavedNoTileSinceTheUpgrade` is expected to fail.
+**What is left.** Each of these has a case in `OwnFilesTest` that is expected to fail. No fix has been built, and the reasons are by reading.
+
+| a node exits over | what staying up needs |
+| --- | --- |
+| a disk's error in opening or writing | Every writer would have to undo its half-made step, as it does for a full disk. On a disk that stays broken, the node would run but store nothing |
+| a bad sector in `ledger/log`, once | Reading it again within the process. But the start would already have taken the folder for empty, which turns off the guards against trials, and an error of a second on all members would cost all their logs |
+| a folder of another fork, once | A second start within the process, since Raft and the view have read that fork |
+| files that are ahead of the ledger, until it is emptied | Setting them aside. But they look just like the last sign that the ledger has lost acknowledged writes |
 
 **Cost.** None.
 
-**Test.** `OldFoldersIT.anUpgradedNodeOutlivesTheLossOfAllItsNotes` failed before.
+**Test.** `OldFoldersIT.anUpgradedNodeOutlivesTheLossOfAllItsNotes` and `evenIfItHasSavedNoTileSinceTheUpgrade` each failed before its fix.

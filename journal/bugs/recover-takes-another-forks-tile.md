@@ -11,6 +11,9 @@
 **A longer trial.** A tile or a file of the buffer is now held against the chains of all its fork's folders. One from beyond all of them is read apart if its folder has a voter's current log, and no such log ends with that entry's writer.
 A sound file would have to be a whole change of leader ahead of its own node's log, and is then saved as `unnamed-N`.
 
-**What is left.** With only folders that have no current log, a longer trial's file looks like a sound one that was written after the last note and a change of leader. `soIsSuchATileInAFolderWithNoLog` is expected to fail. Left to try: saving every such file as `unnamed-N`, which would also rename sound ones. By the code, an identity file also still names the tiles if all three parts are a trial's.
+**With no current log,** the notes stand in for it: a file from beyond all of them is read apart unless one ends with its writer.
+That has a cost. A sound file is also saved as `unnamed-N`, and so without its tags, if it was written after a change of leader that no given folder has noted. Notes are about a second old, or up to 64 times that after a power loss. `recover` says so, and exits with 1.
 
-**Tests.** Three cases of `MixedFolderTest` fail without the fix. So do `aTileOfALongerTrialIsReadApart` and `soIsAFileOfItsBuffer`.
+**What is left.** By the code, a folder with neither log nor notes judges nothing, and an identity file still names the tiles if all three parts are a trial's.
+
+**Tests.** Three cases of `MixedFolderTest` fail without the fix. So do `aTileOfALongerTrialIsReadApart`, `soIsAFileOfItsBuffer` and `soIsSuchATileInAFolderWithNoLog`.

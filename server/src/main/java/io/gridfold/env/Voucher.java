@@ -26,7 +26,11 @@ public interface Voucher {
     /** The last registration that has counted in rounds. */
     REGISTRATION,
     /** What {@link #LOG} held when the last process that served had ended. */
-    SERVED_LOG
+    SERVED_LOG,
+    /** Like {@link #REGISTRATION}, but nothing erases it, and it vouches for nothing. */
+    STARTS,
+    /** The last registration under 0.5.0, and the processes that have since begun an upgrade. */
+    UPGRADE
   }
 
   /** The numbers that were last written, or none. */
@@ -46,6 +50,15 @@ public interface Voucher {
   default void forgetServedLog() {
     erase(Part.SERVED_LOG);
   }
+
+  /** Forgets the served log as far as only a copy on a disk tells of it. This call may block. */
+  default void forgetCopiedLog() {}
+
+  /**
+   * Lets {@link Part#STARTS} and {@link Part#UPGRADE} outlast a reboot, if the machine keeps a
+   * copy. This call may block on a disk.
+   */
+  default void copyStarts() {}
 
   default void erase(Part part) {
     write(part);

@@ -38,9 +38,15 @@ public final class Admission {
    * @param clusterId 0 if it names none
    * @param map the one at the end of its own log, which is at {@code cut}
    * @param stamps those beside that log
+   * @param ranOnAnotherMachine whether the voucher shows that its last start was not made here
    */
   public record Remembered(
-      long clusterId, List<Start> starts, long cut, ClusterMap map, Set<Long> stamps) {}
+      long clusterId,
+      List<Start> starts,
+      long cut,
+      ClusterMap map,
+      Set<Long> stamps,
+      boolean ranOnAnotherMachine) {}
 
   private final Context context;
   private final Contacts contacts;

@@ -27,7 +27,6 @@ final class TrialWatch {
   private final Addresses addresses;
   private final Admission.Remembered folder;
   private final List<NodeId> absent;
-  private final boolean ranOnAnotherMachine;
 
   /** The last greeting of each peer that is kept out. */
   private final Map<NodeId, FolderGreeting> doubted = new TreeMap<>();
@@ -42,10 +41,6 @@ final class TrialWatch {
     this.addresses = addresses;
     this.folder = folder;
     this.absent = absent;
-    // Raft's start erases that part of the voucher.
-    ranOnAnotherMachine =
-        folder.map().node(context.self()) instanceof NodeInfo own
-            && context.freshness().isFromElsewhere(own);
   }
 
   /** What to send for one of this node's greetings. */
@@ -58,7 +53,8 @@ final class TrialWatch {
     return new FolderGreeting(
         greeting,
         map.nodes().stream().filter(node -> voters.contains(node.id())).toList(),
-        context.view().registeredAt() == 0 && (ranOnAnotherMachine || !addresses.recognisesAny()));
+        context.view().registeredAt() == 0
+            && (folder.ranOnAnotherMachine() || !addresses.recognisesAny()));
   }
 
   /** Whether Raft may not yet speak with the sender. Call it for each such greeting. */

@@ -368,14 +368,14 @@ public final class IntakeLog {
                 || LogFile.number(current.path()) == damagedFile);
     long number = nextFile++;
     String spare = current == null || spent ? spares.take() : null;
-    Chain.Link origin =
-        context.map().has(Feature.BUFFER_ORIGINS) ? context.view().chain().end() : null;
+    Chain.Link origin = context.view().chain().end();
+    boolean atBothEnds = context.map().has(Feature.BUFFER_ORIGINS);
     long startedAtNanos = context.nowNanos();
     context
         .loop()
         .offload(
             context.env().io(),
-            () -> writeBatch(current, spent, number, spare, origin, batch),
+            () -> writeBatch(current, spent, number, spare, origin, atBothEnds, batch),
             written -> {
               syncTimer.accept(context.nowNanos() - startedAtNanos);
               writing = false;
@@ -406,7 +406,8 @@ public final class IntakeLog {
       boolean spent,
       long number,
       @Nullable String spare,
-      Chain.@Nullable Link origin,
+      Chain.Link origin,
+      boolean atBothEnds,
       Map<ChunkKey, Chunk> batch) {
     LogFile target = current;
     if (target != null && spent) {
@@ -415,7 +416,8 @@ public final class IntakeLog {
     }
     try {
       target = target != null ? target : new LogFile(disk, number, spare);
-      if (origin != null) {
+      target.endWith(origin);
+      if (atBothEnds) {
         target.beginWith(origin);
       }
       return new Written(target, target.append(batch));

@@ -40,6 +40,7 @@ public final class LogFile {
 
   private long size;
   private Chain.@Nullable Link origin;
+  private Chain.@Nullable Link marked;
 
   /** Starts a file, over a spare of a lower number if given. Its name is durable on return. */
   LogFile(Disk disk, long number, @Nullable String spare) {
@@ -83,11 +84,16 @@ public final class LogFile {
     origin = entry;
   }
 
+  /** Has every end mark name the first entry that is given, so that either end tells the fork. */
+  void endWith(Chain.Link entry) {
+    marked = marked == null ? entry : marked;
+  }
+
   /**
    * The newest entry that was known when a file was begun. Null if that record is damaged, or the
    * file is from before the upgrade to 0.5.1.
    */
-  public static Chain.@Nullable Link origin(Disk disk, String path) {
+  static Chain.@Nullable Link origin(Disk disk, String path) {
     LogFormat format = LogFormat.REUSABLE;
     try {
       byte[] bytes = disk.read(path, LogFormat.START_BYTES, format.headerBytes);
@@ -133,7 +139,7 @@ public final class LogFile {
       places.add(new Place(chunk.getKey(), path, LogFormat.REUSABLE, end, length));
       end = places.getLast().end();
     }
-    pieces.add(Header.endMark(number).encode());
+    pieces.add(Header.endMark(number, marked).encode());
 
     // To change a part of a page that has left its cache, the kernel would first read it.
     long marked = end + LogFormat.REUSABLE.headerBytes;

@@ -2,6 +2,7 @@ package io.gridfold.intake;
 
 import io.gridfold.env.Checksums;
 import io.gridfold.env.UnusableFolderException;
+import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.ChunkKey;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,20 @@ enum LogFormat {
 
   /** A header that has passed its check. */
   record Header(int length, ChunkKey key, int bodyCrc32c, long generation) {
-    static Header endMark(long generation) {
-      return new Header(0, new ChunkKey(0, 0), 0, generation);
+    /** It names an entry in the fields that 0.5.0 leaves at 0, and ignores. */
+    static Header endMark(long generation, Chain.@Nullable Link entry) {
+      return entry == null
+          ? new Header(0, new ChunkKey(0, 0), 0, generation)
+          : new Header(
+              0,
+              new ChunkKey((int) (entry.writer() >> 32), entry.cut()),
+              (int) entry.writer(),
+              generation);
+    }
+
+    /** The writer of the entry that an end mark names. Its cut is the key's index. */
+    long markedWriter() {
+      return (long) key.stream() << 32 | Integer.toUnsignedLong(bodyCrc32c);
     }
 
     byte[] encode() {

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one of the buffer's files holds: its whole records, and the stretches that are none.
@@ -41,6 +42,11 @@ public record LogScan(List<Place> places, List<Gap> gaps) {
     return scan.places.isEmpty() ? new Pass(disk, path, size, APPENDED).run() : scan;
   }
 
+  /** Null if it is damaged or was never written. It reads no sound record's body. */
+  static @Nullable Header endMarkOf(Disk disk, String path) {
+    return new Pass(disk, path, disk.size(path), REUSABLE).endMark();
+  }
+
   private record Pass(Disk disk, String path, long size, LogFormat format) {
     LogScan run() {
       var scan = new LogScan(new ArrayList<>(), new ArrayList<>());
@@ -48,6 +54,21 @@ public record LogScan(List<Place> places, List<Gap> gaps) {
         offset = take(offset, scan);
       }
       return scan;
+    }
+
+    @Nullable Header endMark() {
+      long number = LogFile.number(path);
+      for (long offset = START_BYTES; offset + format.headerBytes <= size; ) {
+        Header header = format.header(disk.read(path, offset, format.headerBytes), 0, number);
+        if (header == null || header.generation() != number) {
+          offset = nextHeader(offset + 1);
+        } else if (header.length() == 0) {
+          return header;
+        } else {
+          offset += format.headerBytes + (long) header.length();
+        }
+      }
+      return null;
     }
 
     /** Takes one record or gap, and returns its end. */

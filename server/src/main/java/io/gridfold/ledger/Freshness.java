@@ -157,11 +157,6 @@ public final class Freshness {
     return probation.isVouchedFor();
   }
 
-  /** Whether the voucher shows that a later start of this name was not made here. */
-  public boolean isFromElsewhere(NodeInfo registration) {
-    return probation.isFromElsewhere(registration);
-  }
-
   /** Only for a registered node: one that is not may know less than it once said. */
   public void onAsk(NodeId from, AskCut ask) {
     feed.await(

@@ -2,8 +2,6 @@ package io.gridfold.ledger;
 
 import io.gridfold.env.Voucher;
 import io.gridfold.env.Voucher.Part;
-import java.util.Arrays;
-import java.util.stream.LongStream;
 
 /**
  * Keeps in the {@link Voucher} the last registration of this name that has passed its {@link
@@ -16,13 +14,8 @@ final class Predecessors {
   /** It names this process at once, which may be registered and end before it learns of that. */
   Predecessors(Voucher voucher, long process) {
     this.voucher = voucher;
-    long[] left = voucher.read(Part.REGISTRATION);
-    if (left.length > 0) {
-      voucher.write(
-          Part.REGISTRATION,
-          LongStream.concat(LongStream.of(left[0], process), Arrays.stream(left).skip(1))
-              .limit(Voucher.MAX_NUMBERS)
-              .toArray());
+    if (LocalStarts.read(voucher, Part.REGISTRATION) instanceof LocalStarts left) {
+      left.writeWith(process, voucher, Part.REGISTRATION);
     }
   }
 
@@ -31,19 +24,12 @@ final class Predecessors {
     return voucher.read(Part.REGISTRATION).length > 0;
   }
 
-  /** Whether a registration is later than the one that has passed here, and of no process here. */
-  boolean isFromElsewhere(long incarnation, long registered) {
-    long[] left = voucher.read(Part.REGISTRATION);
-    return left.length > 0
-        && incarnation > left[0]
-        && Arrays.stream(left).skip(1).noneMatch(process -> process == registered);
-  }
-
   /** The ledger registers a process only once it has seen the registration before. */
   void see(long incarnation, long registered) {
     if (seen != incarnation) {
       seen = incarnation;
-      if (isFromElsewhere(incarnation, registered)) {
+      if (LocalStarts.read(voucher, Part.REGISTRATION) instanceof LocalStarts left
+          && left.lacks(incarnation, registered)) {
         voucher.erase(Part.REGISTRATION);
       }
     }

@@ -49,10 +49,6 @@ final class Probation {
     return predecessors.areVouchedFor();
   }
 
-  boolean isFromElsewhere(NodeInfo registration) {
-    return predecessors.isFromElsewhere(registration.incarnation(), registration.bootNonce());
-  }
-
   void onAdvance() {
     if (view.map().node(peers.self()) instanceof NodeInfo name) {
       predecessors.see(name.incarnation(), name.bootNonce());

@@ -8,6 +8,7 @@ import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeLog;
+import io.gridfold.intake.Provenance;
 import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.ChainBase;
 import io.gridfold.ledger.Context;
@@ -98,7 +99,7 @@ final class FolderCheck {
     boolean doubtfulIntake = !fits(INTAKE, stamp) && !isIntakeProven();
     List<String> doubtfulFiles =
         found.bufferFiles().entrySet().stream()
-            .filter(file -> doubtfulIntake || isForeign(file.getValue().orElse(null)))
+            .filter(file -> doubtfulIntake || isForeign(file.getKey(), file.getValue()))
             .map(Map.Entry::getKey)
             .toList();
     Optional<String> firstDoubt =
@@ -122,7 +123,11 @@ final class FolderCheck {
       List<TileFolders.Found> kept =
           found.tiles().stream().filter(tile -> stays(tile, stamp)).toList();
       setAside(
-          doubtfulTiles, doubtfulFiles, () -> stampKeeper.start(stamp, () -> then.accept(kept)));
+          doubtfulTiles,
+          doubtfulFiles,
+          () ->
+              stampKeeper.start(
+                  stamp, found.unnamedFilesBut(doubtfulFiles), () -> then.accept(kept)));
     }
   }
 
@@ -135,6 +140,14 @@ final class FolderCheck {
 
   private boolean isForeign(@Nullable Origin origin) {
     return origin != null && context.view().chain().lacksEntry(origin.cut(), origin.writer());
+  }
+
+  private boolean isForeign(String path, Provenance file) {
+    return switch (file) {
+      case Provenance.Named(long cut, long writer) -> isForeign(new Origin(cut, writer));
+      case Provenance.Unnamed(int crc) -> found.stamps().isUnlisted(path, crc);
+      case Provenance.Illegible _ -> false;
+    };
   }
 
   private boolean fits(FolderPart part, long stamp) {
@@ -167,13 +180,20 @@ final class FolderCheck {
         : Optional.empty();
   }
 
-  /** Only a folder that has passed gets manifests that name an entry, so its notes may be lost. */
+  /** Only a folder that has passed gets files that name an entry, so its notes may be lost. */
   private boolean hasPassedBefore(long stamp) {
-    return fits(TILES, stamp)
-        && found.ages().values().stream()
+    Chain chain = context.view().chain();
+    boolean byTile =
+        found.ages().values().stream()
             .anyMatch(age ->
                 age.origin() instanceof Origin(long cut, long writer)
-                    && context.view().chain().hasEntry(cut, writer));
+                    && chain.hasEntry(cut, writer));
+    boolean byBuffer =
+        found.bufferFiles().values().stream()
+            .anyMatch(file ->
+                file instanceof Provenance.Named(long cut, long writer)
+                    && chain.hasEntry(cut, writer));
+    return (byTile && fits(TILES, stamp)) || (byBuffer && fits(INTAKE, stamp));
   }
 
   /** A start leaves its stamp before this check, but a note only once the folder has passed. */

@@ -1,5 +1,6 @@
 package io.gridfold.node;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.CheckedFile;
 import io.gridfold.env.DamagedFileException;
@@ -10,6 +11,7 @@ import io.gridfold.ledger.Chain;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +34,15 @@ enum FolderPart {
    * How far the start that wrote a part had followed its ledger, at least.
    *
    * @param nextStream the lowest id that no stream had by then
+   * @param unnamedFiles the buffer's files that this start took over though they name no entry,
+   *     with the checksum of each one's first chunk, or 0. Null while 0.5.0 may yet add others
    */
   record Note(
       @JsonProperty("stamp") long stamp,
       @JsonProperty("chain") Chain chain,
-      @JsonProperty("nextStream") int nextStream) {}
+      @JsonProperty("nextStream") int nextStream,
+      @JsonProperty("unnamedFiles") @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable Map<String, Integer> unnamedFiles) {}
 
   final String folder;
   final String notePath;

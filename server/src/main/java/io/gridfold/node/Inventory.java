@@ -10,16 +10,16 @@ import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.intake.LogFile;
-import io.gridfold.ledger.Chain;
+import io.gridfold.intake.Provenance;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.LedgerView;
-import io.gridfold.store.Origin;
 import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileFolders;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stamped whether this start has since put its own stamp in every part
  * @param ages of each tile's checkpoint
- * @param bufferFiles with the origin of each, if it has one
+ * @param bufferFiles with what each tells of its fork
  * @param stream the highest stream that has a chunk in the buffer
  */
 record Inventory(
@@ -36,7 +36,7 @@ record Inventory(
     Stamps stamps,
     boolean stamped,
     Map<TileFolders.Found, StoredTile.Age> ages,
-    Map<String, Optional<Origin>> bufferFiles,
+    Map<String, Provenance> bufferFiles,
     int stream) {
   /**
    * Every start adds cuts to a short ledger, so after enough of them it would seem long enough.
@@ -62,19 +62,22 @@ record Inventory(
     var ages = new LinkedHashMap<TileFolders.Found, StoredTile.Age>();
     TileFolders.list(disk)
         .forEach(tile -> ages.put(tile, new StoredTile(disk, tile.folder()).age()));
-    var bufferFiles = new LinkedHashMap<String, Optional<Origin>>();
-    LogFile.list(disk)
-        .forEach(path -> bufferFiles.put(path, Optional.ofNullable(originOf(disk, path))));
+    var bufferFiles = new LinkedHashMap<String, Provenance>();
+    LogFile.list(disk).forEach(path -> bufferFiles.put(path, Provenance.of(disk, path)));
     boolean empty = identity == null && ages.isEmpty() && stream == 0;
     return new Inventory(
         identity, stamps, !empty && stamps.addToAll(disk, ownStamp), ages, bufferFiles, stream);
   }
 
-  /** See {@link LogFile#origin}. Blocks on the disk. */
-  static @Nullable Origin originOf(Disk disk, String bufferFile) {
-    return LogFile.origin(disk, bufferFile) instanceof Chain.Link link
-        ? new Origin(link.cut(), link.writer())
-        : null;
+  /** See {@link FolderPart.Note#unnamedFiles}. */
+  Map<String, Integer> unnamedFilesBut(List<String> setAside) {
+    var unnamed = new TreeMap<String, Integer>();
+    bufferFiles.forEach((path, file) -> {
+      if (!(file instanceof Provenance.Named) && !setAside.contains(path)) {
+        unnamed.put(path, file instanceof Provenance.Unnamed(int crc) ? crc : 0);
+      }
+    });
+    return unnamed;
   }
 
   List<TileFolders.Found> tiles() {

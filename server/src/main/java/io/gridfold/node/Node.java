@@ -5,14 +5,17 @@ import io.gridfold.consensus.ConsensusMessage;
 import io.gridfold.control.ControlMessage;
 import io.gridfold.env.Env;
 import io.gridfold.env.Message;
+import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.Admission;
 import io.gridfold.identity.IdentityMessage;
 import io.gridfold.identity.Start;
 import io.gridfold.intake.IntakeMessage;
+import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.StoredLedger;
 import io.gridfold.merge.MergeMessage;
 import io.gridfold.peer.PeerMessage;
@@ -34,12 +37,14 @@ public final class Node {
   private record Recalled(Admission.Remembered remembered, Stamps stamps) {}
 
   private final Env env;
+  private final NodeId self;
   private final Function<Recalled, RunningNode> maker;
   private final NodeService service;
   private @Nullable RunningNode running;
 
   public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
     this.env = env;
+    self = config.self();
     maker =
         recalled ->
             new RunningNode(env, config, recalled.remembered, recalled.stamps, tuning, settings);
@@ -100,13 +105,19 @@ public final class Node {
     SetAside.carryOutOrder(env.disk());
     var ledger = new StoredLedger(env.disk());
     var stamps = new Stamps(env.disk());
+    LastStart last =
+        ledger.map().node(self) instanceof NodeInfo own
+            ? new LastStart(
+                own.incarnation(), own.bootNonce(), ledger.map().has(Feature.VOTERS_FOLDERS))
+            : new LastStart(0, 0, true);
     return new Recalled(
         new Admission.Remembered(
             readClusterId(),
             Start.read(env.disk()),
             ledger.cut(),
             ledger.map(),
-            stamps.of(FolderPart.LEDGER)),
+            stamps.of(FolderPart.LEDGER),
+            last.enlist(env.voucher(), env.network().process())),
         stamps);
   }
 

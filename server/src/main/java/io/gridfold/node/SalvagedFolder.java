@@ -2,6 +2,7 @@ package io.gridfold.node;
 
 import io.gridfold.env.Disk;
 import io.gridfold.intake.LogFile;
+import io.gridfold.intake.Provenance;
 import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.StoredLedger;
 import io.gridfold.store.Origin;
@@ -125,8 +126,9 @@ record SalvagedFolder(
       }
     }
     for (String file : bufferFiles) {
-      if (Inventory.originOf(disk, file) instanceof Origin origin && lacks(fork, origin)) {
-        split.add(foreign(List.of(), List.of(file), origin));
+      if (Provenance.of(disk, file) instanceof Provenance.Named(long cut, long writer)
+          && lacks(fork, new Origin(cut, writer))) {
+        split.add(foreign(List.of(), List.of(file), new Origin(cut, writer)));
       } else {
         ownFiles.add(file);
       }
@@ -145,7 +147,7 @@ record SalvagedFolder(
 
   /**
    * A sound file may be ahead of every note and log, but hardly by a whole change of leader ahead
-   * of the log that its own start wrote as a voter.
+   * of the log that its own start wrote as a voter or, with no such log, of its notes.
    */
   private boolean lacks(List<SalvagedFolder> fork, Origin origin) {
     List<Chain> reaching =
@@ -156,8 +158,15 @@ record SalvagedFolder(
     if (!reaching.isEmpty()) {
       return reaching.stream().anyMatch(chain -> chain.lacksEntry(origin.cut(), origin.writer()));
     }
+    return origin.writer() != 0
+        && (lastWriter != 0 || chainedCut() > 0)
+        && fork.stream().noneMatch(folder -> folder.endsWith(origin.writer()));
+  }
+
+  private boolean endsWith(long writer) {
     return lastWriter != 0
-        && fork.stream().noneMatch(folder -> folder.lastWriter == origin.writer());
+        ? lastWriter == writer
+        : chains.stream().anyMatch(chain -> chain.end().writer() == writer);
   }
 
   /** The newest come first, so that a folder from before a parting joins a longer fork. */

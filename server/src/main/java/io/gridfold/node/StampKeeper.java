@@ -4,6 +4,7 @@ import io.gridfold.env.DamageReports;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Feature;
 import io.gridfold.node.FolderPart.Note;
 import java.util.EnumMap;
 import java.util.List;
@@ -40,8 +41,13 @@ final class StampKeeper {
   }
 
   /** Runs the task after the first try, which a full disk may have failed. */
-  void start(long stamp, Runnable then) {
-    var note = new Note(stamp, context.view().chain(), context.map().header().nextIds().stream());
+  void start(long stamp, Map<String, Integer> unnamedFiles, Runnable then) {
+    var note =
+        new Note(
+            stamp,
+            context.view().chain(),
+            context.map().header().nextIds().stream(),
+            context.map().has(Feature.BUFFER_ORIGINS) ? unnamedFiles : null);
     context
         .loop()
         .offload(
@@ -53,7 +59,8 @@ final class StampKeeper {
               context
                   .loop()
                   .schedule(
-                      CUT_GAPS_A_TURN * context.view().cutGapNanos(), () -> start(stamp, () -> {}));
+                      CUT_GAPS_A_TURN * context.view().cutGapNanos(),
+                      () -> start(stamp, unnamedFiles, () -> {}));
             });
   }
 

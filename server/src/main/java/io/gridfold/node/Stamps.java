@@ -51,6 +51,13 @@ final class Stamps {
     return has(part, stamp) || (stamp == 0 && !notes.containsKey(part));
   }
 
+  /** Whether a file of the buffer that names no entry has surely come since the upgrade. */
+  boolean isUnlisted(String path, int firstChunkCrc32c) {
+    return notes.get(FolderPart.INTAKE) instanceof Note note
+        && note.unnamedFiles() instanceof Map<String, Integer> listed
+        && !(listed.get(path) instanceof Integer crc && (crc == 0 || crc == firstChunkCrc32c));
+  }
+
   /** The part's own note, if the ledger holds its chain. */
   @Nullable Note noteHeldBy(Chain ledger, FolderPart part) {
     return notes.get(part) instanceof Note note && ledger.holds(note.chain().end()) ? note : null;

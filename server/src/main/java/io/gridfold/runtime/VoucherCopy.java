@@ -15,14 +15,18 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What outlasts a reboot of a {@link Voucher}: the cluster that a folder last served, and how far
- * its log had got some seconds ago. It lies on the machine's own disk, so it shows a data volume
- * that is missing or has gone back. It may be old or gone itself, so it never proves a folder new,
- * and no failure of it stops the node. One thread at a time may load or save it.
+ * What outlasts a reboot of a {@link Voucher}: the cluster that a folder last served, how far its
+ * log had got some seconds ago, and its last starts. It lies on the machine's own disk, so it shows
+ * a data volume that is missing or has gone back. It may be old or gone itself, so it never proves
+ * a folder new, and no failure of it stops the node. Any thread may call it.
  */
 final class VoucherCopy implements Voucher {
   private static final Logger LOG = LoggerFactory.getLogger(VoucherCopy.class);
@@ -30,10 +34,15 @@ final class VoucherCopy implements Voucher {
   /** How long a volume may stay unmounted. */
   private static final Duration KEPT_UNUSED = Duration.ofDays(90);
 
+  /** Ends the name of a second file, which each start writes before it can be registered. */
+  private static final String STARTS = ".starts";
+
+  private static final List<Part> START_PARTS = List.of(Part.STARTS, Part.UPGRADE);
+
   private final Voucher voucher;
   private final Path folder;
   private final String name;
-  private byte[] saved = {};
+  private final Map<String, long[]> saved = new HashMap<>();
   private boolean warned;
 
   VoucherCopy(Voucher voucher, Path cache, Path dataFolder, String owner) {
@@ -43,30 +52,48 @@ final class VoucherCopy implements Voucher {
   }
 
   /** Gives an erased voucher the state in which a start that never served would have left it. */
-  void load() {
+  synchronized void load() {
+    long[] served = readFile(name);
+    if (voucher.read(Part.CLUSTER).length == 0 && !voucher.wasElsewhere() && served.length > 0) {
+      voucher.write(Part.SERVED_LOG, logOf(served));
+      voucher.write(Part.CLUSTER, served[0], served[0]);
+    }
+    var in = LongBuffer.wrap(readFile(name + STARTS));
+    for (Part part : in.hasRemaining() ? START_PARTS : List.<Part>of()) {
+      var numbers = new long[(int) in.get()];
+      in.get(numbers);
+      if (voucher.read(part).length == 0) {
+        voucher.write(part, numbers);
+      }
+    }
+    sweep();
+  }
+
+  private static long[] logOf(long[] served) {
+    return Arrays.stream(served).skip(1).toArray();
+  }
+
+  /** None if the file is missing or damaged. */
+  private long[] readFile(String file) {
     try {
-      if (voucher.read(Part.CLUSTER).length == 0
-          && !voucher.wasElsewhere()
-          && Files.exists(folder.resolve(name))
-          && CheckedFile.read(new FileDisk(folder), name) instanceof byte[] body) {
-        LongBuffer in = ByteBuffer.wrap(body).asLongBuffer();
-        long cluster = in.get();
-        var log = new long[in.remaining()];
-        in.get(log);
-        voucher.write(Part.SERVED_LOG, log);
-        voucher.write(Part.CLUSTER, cluster, cluster);
+      if (Files.exists(folder.resolve(file))
+          && CheckedFile.read(new FileDisk(folder), file) instanceof byte[] body) {
+        var numbers = new long[body.length / Long.BYTES];
+        ByteBuffer.wrap(body).asLongBuffer().get(numbers);
+        return numbers;
       }
     } catch (UncheckedIOException | DamagedFileException | DiskFullException e) {
       warn(e);
     }
-    sweep();
+    return new long[0];
   }
 
   private void sweep() {
     Instant old = Instant.now().minus(KEPT_UNUSED);
     try (var paths = Files.newDirectoryStream(folder)) {
       for (Path path : paths) {
-        if (!path.endsWith(name) && Files.getLastModifiedTime(path).toInstant().isBefore(old)) {
+        if (!path.getFileName().toString().startsWith(name)
+            && Files.getLastModifiedTime(path).toInstant().isBefore(old)) {
           Files.delete(path);
         }
       }
@@ -76,33 +103,65 @@ final class VoucherCopy implements Voucher {
   }
 
   /** Does nothing until the node has served. */
-  void save() {
+  synchronized void save() {
     long[] cluster = voucher.read(Part.CLUSTER);
-    if (cluster.length != 1) {
-      return;
-    }
-    long[] log = voucher.read(Part.LOG);
-    var body = ByteBuffer.allocate((1 + log.length) * Long.BYTES);
-    body.asLongBuffer().put(cluster).put(log);
-    try {
-      if (Arrays.equals(saved, body.array()) && Files.exists(folder.resolve(name))) {
-        Files.setLastModifiedTime(folder.resolve(name), FileTime.from(Instant.now()));
-      } else if (CheckedFile.write(new FileDisk(folder), name, body.array())) {
-        saved = body.array();
-      }
-    } catch (IOException | UncheckedIOException | DamagedFileException | DiskFullException e) {
-      warn(e);
+    if (cluster.length == 1) {
+      writeFile(
+          name, LongStream.concat(LongStream.of(cluster), LongStream.of(voucher.read(Part.LOG))));
+      copyStarts();
     }
   }
 
   @Override
-  public void forgetServedLog() {
-    voucher.forgetServedLog();
+  public synchronized void copyStarts() {
+    LongStream counted =
+        START_PARTS.stream()
+            .map(voucher::read)
+            .flatMapToLong(
+                part -> LongStream.concat(LongStream.of(part.length), LongStream.of(part)));
+    if (!writeFile(name + STARTS, counted)) {
+      // Without this start in it, the file would call the folder another machine's.
+      deleteFile(name + STARTS);
+    }
+  }
+
+  /** Says whether the file now has the numbers. */
+  private boolean writeFile(String file, LongStream contents) {
+    long[] numbers = contents.toArray();
+    var body = ByteBuffer.allocate(numbers.length * Long.BYTES);
+    body.asLongBuffer().put(numbers);
     try {
-      if (Files.deleteIfExists(folder.resolve(name))) {
+      if (Arrays.equals(saved.get(file), numbers) && Files.exists(folder.resolve(file))) {
+        Files.setLastModifiedTime(folder.resolve(file), FileTime.from(Instant.now()));
+      } else if (CheckedFile.write(new FileDisk(folder), file, body.array())) {
+        saved.put(file, numbers);
+      }
+    } catch (IOException | UncheckedIOException | DamagedFileException | DiskFullException e) {
+      warn(e);
+    }
+    return Arrays.equals(saved.get(file), numbers);
+  }
+
+  @Override
+  public synchronized void forgetServedLog() {
+    voucher.forgetServedLog();
+    deleteFile(name);
+  }
+
+  @Override
+  public synchronized void forgetCopiedLog() {
+    if (Arrays.equals(logOf(readFile(name)), voucher.read(Part.SERVED_LOG))) {
+      voucher.forgetServedLog();
+    }
+    deleteFile(name);
+  }
+
+  private void deleteFile(String file) {
+    try {
+      if (Files.deleteIfExists(folder.resolve(file))) {
         new FileDisk(folder).syncFolder("");
       }
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException | UncheckedIOException | DamagedFileException | DiskFullException e) {
       warn(e);
     }
   }

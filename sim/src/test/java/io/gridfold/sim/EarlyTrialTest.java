@@ -94,8 +94,9 @@ final class EarlyTrialTest {
   }
 
   /** As in a network of its own. The live machines' vouchers know nothing of its starts. */
-  @Test
-  void norIfItRanAtThoseAddressesOnOtherMachines() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void norIfItRanAtThoseAddressesOnOtherMachines(int restarts) {
     var pair = new ForkScene(1, 2);
     pair.nodes.forEach(pair::stop);
     var live = pair.copy(pair.nodes);
@@ -116,6 +117,11 @@ final class EarlyTrialTest {
     }
     pair.world.runFor(20 * SECONDS);
     assertEquals(Optional.empty(), pair.sum(pair.nodes.getFirst()));
+    for (int i = 0; i < restarts; i++) {
+      pair.nodes.getLast().host().crash();
+      pair.world.runFor(20 * SECONDS);
+      assertEquals(Optional.empty(), pair.sum(pair.nodes.getFirst()));
+    }
     pair.nodes.getLast().host().crash();
     pair.nodes.getLast().host().disk().wipe();
     pair.assertServe(pair.nodes);

@@ -53,7 +53,6 @@ class MixedFolderTest {
   }
 
   @Test
-  @ExpectedToFail("it has the trial's readings")
   void soIsSuchATileInAFolderWithNoLog(@TempDir Path dir) throws IOException {
     assertALongerTrialsAreReadApart("tiles/\\d.*", false, dir);
   }

@@ -7,11 +7,15 @@ import static io.gridfold.sim.ForkScene.putBack;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.env.Checksums;
 import io.gridfold.env.Disk;
 import io.gridfold.intake.LogFile;
+import io.gridfold.intake.LogScan;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.tile.TileMessage.Read;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,22 +89,49 @@ final class MixedForksTest {
     assertEquals(List.of(), scene.stops);
   }
 
-  /** Nor does a file of 0.5.0 name an entry. */
+  @Test
+  void norIsOneWhoseFirstRecordIsDamaged() {
+    assertIsInNoAnswer(file -> file.putLong(Long.BYTES, 0));
+  }
+
   @Test
   @ExpectedToFail("it mixes the forks")
-  void norIsOneWhoseFirstRecordIsDamaged() {
+  void norIsOneThatIsDamagedAtBothEnds() {
+    assertIsInNoAnswer(file -> file.putLong(Long.BYTES, 0).putLong(file.limit() - Long.BYTES, -1));
+  }
+
+  @Test
+  void norIsOneOfTheReleaseBefore() {
+    assertIsInNoAnswer(MixedForksTest::takeOutItsEntry);
+  }
+
+  /** Gives a file the layout of 0.5.0: no first record, and zeros in the end mark. */
+  private static void takeOutItsEntry(ByteBuffer file) {
+    int headerBytes = 32;
+    int second = Long.BYTES + headerBytes + file.getInt(Long.BYTES);
+    int mark = file.limit() - headerBytes;
+    file.put(mark, new byte[20]).putInt(mark + 28, Checksums.crc32c(file.array(), mark, 28));
+    System.arraycopy(file.array(), second, file.array(), Long.BYTES, file.limit() - second);
+  }
+
+  private static void assertIsInNoAnswer(Consumer<ByteBuffer> change) {
     var scene = new ForkScene(1, 1);
     Member node = scene.nodes.getFirst();
     copyInAnotherForksFile(scene, node);
     node.host()
         .start(env -> {
-          Disk.Editor file = env.disk().edit(LogFile.list(env.disk()).getLast());
-          file.write(Long.BYTES, List.of(new byte[Long.BYTES]));
-          file.close();
+          String path = LogFile.list(env.disk()).getLast();
+          byte[] bytes = env.disk().read(path, 0, (int) env.disk().size(path));
+          change.accept(ByteBuffer.wrap(bytes));
+          try (Disk.Editor file = env.disk().edit(path)) {
+            file.write(0, List.of(bytes));
+          }
+          assertEquals(1, LogScan.of(env.disk(), path).places().size());
         });
     node.host().crash();
     scene.world.runFor(10 * SECONDS);
     assertEquals(scene.due, scene.sum(node).orElse(scene.due), "it mixes the forks");
+    assertTrue(scene.stops.toString().contains(".log' lacks the stamp"), scene.stops::toString);
   }
 
   private static void copyInAnotherForksFile(ForkScene scene, Member node) {

@@ -2,9 +2,7 @@ package io.gridfold.cli.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.ManualNodes;
@@ -175,10 +173,7 @@ class OldFoldersIT {
 
   @Test
   void evenIfItHasSavedNoTileSinceTheUpgrade() throws Exception {
-    var broken =
-        assertThrows(AssertionError.class, () -> loseAllNotes(false), "the known issue is gone");
-    assertTrue(broken.getMessage().contains("readings of another stream"), broken.getMessage());
-    abort("A known issue: the node stops");
+    loseAllNotes(false);
   }
 
   private void loseAllNotes(boolean saved) throws Exception {

@@ -51,6 +51,10 @@ final class ProcessDisk implements Disk {
     if (disk.freeBytes() == 0) {
       throw new DiskFullException(path);
     }
+    if (disk.failsNextCreation) {
+      disk.failsNextCreation = false;
+      throw new UncheckedIOException(new SimDisk.InjectedError());
+    }
     names.link(null, path, file);
     return new OpenFile(path, file);
   }
@@ -149,6 +153,9 @@ final class ProcessDisk implements Disk {
   @Override
   public byte[] read(String path, long offset, int length) {
     SimFile file = existing(path);
+    if (file.equals(disk.unreadable)) {
+      throw new DamagedFileException(path, new SimDisk.InjectedError());
+    }
     if (offset + length > file.length()) {
       throw new DamagedFileException(path, "it ends at byte " + file.length());
     }

@@ -20,7 +20,7 @@ public final class SimDisk {
     private final SortedMap<String, SimFile> files = new TreeMap<>();
   }
 
-  private static final class FailedSync extends IOException {}
+  static final class InjectedError extends IOException {}
 
   final Names names = new Names();
   boolean refusesToDelete;
@@ -28,6 +28,8 @@ public final class SimDisk {
   private final String host;
   private long capacityBytes = ROOMY_BYTES;
   private boolean failsNextSync;
+  boolean failsNextCreation;
+  @Nullable SimFile unreadable;
   private long harms;
   private @Nullable Consumer<String> onStop;
   private @Nullable Consumer<byte[]> onSync;
@@ -159,6 +161,16 @@ public final class SimDisk {
     failsNextSync = fails;
   }
 
+  /** The next file cannot be created, for another reason than a lack of room. */
+  public void failNextCreation() {
+    failsNextCreation = true;
+  }
+
+  /** Every plain read of this file fails, as over a bad sector, until another takes its place. */
+  public void makeUnreadable(String path) {
+    unreadable = names.visible.get(path);
+  }
+
   /** The files that have been mapped. */
   public List<String> mappedPaths() {
     return names.visible.entrySet().stream()
@@ -183,7 +195,7 @@ public final class SimDisk {
       if (world.chance(0.5)) {
         file.tear(world.random());
       }
-      throw new UncheckedIOException(new FailedSync());
+      throw new UncheckedIOException(new InjectedError());
     }
     if (onSync != null) {
       onSync.accept(file.unsynced());
@@ -198,6 +210,6 @@ public final class SimDisk {
   }
 
   static boolean isInjected(@Nullable Throwable thrown) {
-    return thrown != null && (thrown instanceof FailedSync || isInjected(thrown.getCause()));
+    return thrown != null && (thrown instanceof InjectedError || isInjected(thrown.getCause()));
   }
 }
