@@ -52,6 +52,16 @@ final class ElectionTimeout {
     leader = present;
   }
 
+  /** Bears a silence that a needed voter has shown, in MicroRaft's units, and says how much of it. */
+  long allowFor(long millis) {
+    double needed = Math.min((double) millis / RaftLoop.TIMEOUT_MILLIS, mostTimeouts);
+    if (needed > timeouts) {
+      timeouts = needed;
+      quietHeartbeats = 0;
+    }
+    return (long) (needed * RaftLoop.TIMEOUT_MILLIS);
+  }
+
   /** The leader has ended, so its loss is no reason to wait longer for the next. */
   void onLeaderEnded() {
     leader = null;

@@ -57,6 +57,8 @@ final class Member implements RaftLoop.Listener, Transport {
    */
   private static final int TICKS_PER_REWRITE = 6_000;
 
+  private record Candidacy(int term, long beganMillis) {}
+
   private final NodeId self;
   private final Log log;
   private final Applier applier;
@@ -78,6 +80,8 @@ final class Member implements RaftLoop.Listener, Transport {
   private long acceptedMillis;
   private int lostElections;
   private long yieldsUntilMillis;
+  private @Nullable Candidacy lapsed;
+  private long lateVoteMillis;
   private long ticks;
 
   Member(Env env, Options options, Log log, Applier applier, Random random, Participant owner) {
@@ -249,7 +253,7 @@ final class Member implements RaftLoop.Listener, Transport {
       case RaftVoteAsk ask -> onVoteAsk(from, ask);
       case RaftHandOver _ -> call(from, message, mayStand());
       case RaftPreVote vote -> onPreVote(from, vote);
-      case RaftVote _ -> phantoms.count(from, message);
+      case RaftVote vote -> onVote(from, vote);
     }
   }
 
@@ -320,6 +324,14 @@ final class Member implements RaftLoop.Listener, Transport {
     if (state.term() > termBefore && state.votedEndpoint() != null) {
       yieldsUntilMillis = loop.millis() + nextBallotMillis();
     }
+  }
+
+  /** A vote that comes after its election has lapsed shows how long its voter's syncs take. */
+  private void onVote(NodeId from, RaftVote vote) {
+    if (vote.granted() && lapsed != null && vote.term() == lapsed.term) {
+      lateVoteMillis = electionTimeout.allowFor(loop.millis() - lapsed.beganMillis);
+    }
+    phantoms.count(from, vote);
   }
 
   private long nextBallotMillis() {
@@ -424,6 +436,8 @@ final class Member implements RaftLoop.Listener, Transport {
     if (leader != null) {
       lostElections = 0;
       yieldsUntilMillis = 0;
+      lapsed = null;
+      lateVoteMillis = 0;
       succession.onLeader(leader);
     }
     loop.callBack(() -> applier.show(leader, guard.known().voters()));
@@ -458,11 +472,13 @@ final class Member implements RaftLoop.Listener, Transport {
   @Override
   public void onCandidacy() {
     int term = state.term();
-    long waitMillis = nextBallotMillis();
+    var candidacy = new Candidacy(term, loop.millis());
+    long waitMillis = Math.max(nextBallotMillis(), 2 * lateVoteMillis);
     loop.after(
         waitMillis + rollCall.latest().voters().indexOf(self) * RaftLoop.HEARTBEAT_MILLIS,
         () -> {
           if (state.role() == RaftRole.CANDIDATE && state.term() == term) {
+            lapsed = candidacy;
             raft.toFollower(term);
           }
         });

@@ -1,0 +1,37 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.sim.cluster.Member;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The leader of three is lost while each sync of another member is slow. */
+final class SlowVoterTest {
+  @ParameterizedTest
+  @CsvSource({"1, 600", "0, 1200", "1, 1200", "1, 2000"})
+  void theOtherTwoElectALeaderThatCommits(int slow, int syncMillis) {
+    var scene = new ForkScene(1, 3);
+    Member leader = scene.health.inLedger("leader").getFirst();
+    List<Member> others = scene.health.inLedger("member");
+    Member quick = others.get(1 - slow);
+    others.get(slow).host().setSyncNanos(syncMillis * MILLIS);
+    scene.write(quick, ForkScene.LIVE);
+    long before = scene.cut(quick);
+    scene.stop(leader);
+    // A simulated disk does one sync at a time, so each vote also waits for those of other files.
+    assertTrue(
+        scene.world.runUntil(() -> quick.service().orElseThrow().adminCut() > before + 1, 240 * SECONDS),
+        "the ledger stands still");
+  }
+
+  @Test
+  @ExpectedToFail("the ledger stands still")
+  void aLeaderIsElectedThoughEachSyncTakesFourSeconds() {
+    theOtherTwoElectALeaderThatCommits(1, 4_000);
+  }
+}
