@@ -1,13 +1,16 @@
-# Nothing is served after a reboot beside a full disk
-
-**Open. No fix has been tried.**
+# Nothing was served after a reboot beside a full disk
 
 **Found by** an independent test of the fixes of full disks.
 
 **How it showed.** One disk had no byte left for 45 s, and all three nodes rebooted. They served again once room was made, with nothing lost. 0.5.0 has it too.
 
-**Cause,** by reading. `Participant.onDiskFull` leaves that node with no `Member`, so it answers no roll call, which rebooted members need.
+**Cause.** A rebooted member needs answers from both others. One that could not write its log gave none. Nor could it store the others' new starts, since the room for that file served only once.
 
-**To try.** Answer from the log, which it can still read.
+**Fix.** A member of three that cannot write its log answers a roll call from the log as it has read it. It still casts no vote, and its copy does not count.
+`starts` is written over its room and then over itself, which needs no new block, and a start reads the room if the file is torn.
 
-**Test.** `known-issues/power-loss-beside-one-full-disk.py`, which is expected to fail.
+A member of five stays silent. The others can spare its answer, and with it they would wait for any entry that only it has.
+
+**Cost.** None that was seen. By reading, a file system that copies on write has no such room, as [before](two-members-lose-every-byte.md). And the two still wait if the full one's log ends in an entry that both lack.
+
+**Test.** `FullDiskRebootTest`, whose three cases fail without the fix. The script holds.

@@ -1,5 +1,7 @@
 package io.gridfold.consensus;
 
+import java.util.Objects;
+import io.gridfold.consensus.ConsensusMessage.BootAnswer;
 import io.gridfold.consensus.RaftLogFile.Frame;
 import io.gridfold.consensus.RaftLogFile.Standing;
 import io.gridfold.env.DamageReports;
@@ -34,6 +36,7 @@ final class Log {
   private Standing standing;
   private @Nullable Snapshot snapshot;
   private List<NodeId> onlySelf = List.of();
+  private boolean written;
   private boolean standingChanged;
   private long changedFromIndex = CLEAN;
 
@@ -152,6 +155,22 @@ final class Log {
         standing.blank());
   }
 
+  /** Where this log stands, for a roll call. Call it only while it is as it was read. */
+  BootAnswer answer(long boot) {
+    Group latest =
+        entries.reversed().stream()
+            .map(RaftEntry::group)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(snapshot == null ? Group.founding(standing.founders()) : snapshot.group());
+    return new BootAnswer(boot, standing.term(), mark().last(), standing.known(), latest, standing.blank(), false);
+  }
+
+  /** Whether a sync has ended since it was read. */
+  boolean wasWritten() {
+    return written;
+  }
+
   Standing standing() {
     return standing;
   }
@@ -230,6 +249,7 @@ final class Log {
               changedFromIndex,
               tailFrom(changedFromIndex)));
     }
+    written = true;
     voucher.afterSync(mark());
     if (standing.known().voters().equals(onlySelf) && standing.known().members().size() == 1) {
       file.reach(lastIndex());

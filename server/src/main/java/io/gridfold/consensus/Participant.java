@@ -45,6 +45,9 @@ final class Participant implements Consensus {
    */
   private @Nullable DataLossException loss;
 
+  /** The log of a member whose start has found no room to write it, while it waits to try again. */
+  private @Nullable Log unwritable;
+
   private boolean founding;
   private boolean waitingForDisk;
   private long failedWakes;
@@ -317,6 +320,8 @@ final class Participant implements Consensus {
     }
     if (member != null) {
       member.receive(from, message);
+    } else if (unwritable != null && message instanceof BootAsk ask && ask.founders().equals(founders)) {
+      send(from, unwritable.answer(ask.boot()));
     }
   }
 
@@ -368,6 +373,10 @@ final class Participant implements Consensus {
       member.setSeeds(names);
     }
     member.start();
+    // A larger group can spare its answer, and so need not wait for entries that only it has.
+    if (waitingForDisk && !log.wasWritten() && !log.standing().blank() && log.standing().known().voters().size() == 3) {
+      unwritable = log;
+    }
     failedWakes = member == null ? failedWakes : 0;
   }
 
@@ -395,6 +404,7 @@ final class Participant implements Consensus {
             3 * options.electionTimeoutNanos(),
             () -> {
               waitingForDisk = false;
+              unwritable = null;
               start();
             });
   }

@@ -43,18 +43,6 @@ public final class AtomicFile implements AutoCloseable {
     return new AtomicFile(disk, path, path + ROOM, new Overwriter(disk.edit(path + ROOM)));
   }
 
-  /** The same with bytes that are all in hand, after which the file ends. */
-  static void writeInRoom(Disk disk, String path, byte[] bytes) {
-    try (Disk.Editor room = disk.edit(path + ROOM)) {
-      room.truncate(bytes.length);
-      room.sync();
-    }
-    try (var file = inRoom(disk, path)) {
-      file.append(ByteBuffer.wrap(bytes));
-      file.commit();
-    }
-  }
-
   private static final class Overwriter implements Disk.Output {
     private final Disk.Editor editor;
     private long offset;

@@ -1,5 +1,6 @@
 package io.gridfold.env;
 
+import java.util.List;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -32,10 +33,51 @@ public final class CheckedFile {
     return write(body, file -> AtomicFile.write(disk, path, file));
   }
 
-  /** The same in the {@link AtomicFile#ROOM} beside it, which that uses up. */
+  /**
+   * The same with no new room, however often it is called. It writes over the {@link AtomicFile#ROOM}
+   * beside the file, and then over the file, so a power loss tears only one of the two.
+   */
   public static boolean writeInRoom(Disk disk, String path, byte[] body) {
-    return exists(disk, path + AtomicFile.ROOM)
-        && write(body, file -> AtomicFile.writeInRoom(disk, path, file));
+    String room = path + AtomicFile.ROOM;
+    return exists(disk, room)
+        && write(
+            body,
+            file -> {
+              overwrite(disk, room, file);
+              if (exists(disk, path)) {
+                try {
+                  overwrite(disk, path, file);
+                  return;
+                } catch (DiskFullException _) {
+                  // The file cannot grow, so the room takes its place.
+                }
+              }
+              disk.rename(room, path);
+              disk.syncFolder(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
+            });
+  }
+
+  private static void overwrite(Disk disk, String path, byte[] bytes) {
+    try (Disk.Editor file = disk.edit(path)) {
+      file.write(0, List.of(bytes));
+      file.truncate(bytes.length);
+      file.sync();
+    }
+  }
+
+  /** Reads a file that {@link #writeInRoom} may have torn. Throws {@link DamagedFileException}. */
+  public static byte @Nullable [] readOrItsRoom(Disk disk, String path) {
+    String room = path + AtomicFile.ROOM;
+    try {
+      byte[] body = read(disk, path);
+      if (body != null && exists(disk, room) && disk.size(room) == disk.size(path)) {
+        // Its writer may have ended before the sync.
+        disk.persist(path);
+      }
+      return body;
+    } catch (DamagedFileException | DiskFullException _) {
+      return readExisting(disk, room);
+    }
   }
 
   public static boolean exists(Disk disk, String path) {

@@ -47,7 +47,7 @@ public record Start(
   /** None if the file is missing or damaged; the peers then tell of them. Blocks on the disk. */
   public static List<Start> read(Disk disk) {
     try {
-      byte[] body = CheckedFile.read(disk, PATH);
+      byte[] body = CheckedFile.readOrItsRoom(disk, PATH);
       return body == null ? List.of() : Stored.decode(body, Newest.class).starts();
     } catch (DamagedFileException _) {
       return List.of();

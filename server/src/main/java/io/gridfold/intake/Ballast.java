@@ -57,9 +57,14 @@ public final class Ballast {
   }
 
   private void keep(String path, long length) {
-    if (!CheckedFile.exists(disk, path)) {
-      write(path, length);
+    try {
+      if (CheckedFile.exists(disk, path) && disk.size(path) >= length) {
+        return;
+      }
+    } catch (DamagedFileException _) {
+      // It is missing.
     }
+    write(path, length);
   }
 
   /**
