@@ -14,6 +14,19 @@
 
 **Cost.** Often one more request, and 6 s for a failure. Under a feed, a person who copies the number from a 428 by hand has 5 s.
 
-**What is left.** A leader whose two clocks both stand still (`FrozenLeaderTest`, expected to fail): it has the same bytes at the same times as for a request that was just sent. Left to try: a deletion in two requests, of which the first closes the dataset to writes. A cluster in which a node still runs 0.5.0, as an independent test showed. That node gives the request a fresh cut when it wakes, so no newer leader can tell.
+**What is left.** A leader whose two clocks both stand still (`FrozenLeaderTest`, expected to fail): it has the same bytes at the same times as for a request that was just sent. A cluster in which a node still runs 0.5.0, as an independent test showed. That node gives the request a fresh cut when it wakes, so no newer leader can tell.
+
+**A deletion in two requests** was built for the frozen leader, and undone. A command expired whenever its dataset had been written since its cut, whatever the clocks said.
+The leader then cut no chunks until the next command, for 1 s at most, so that the resend would find no later write. That passed `FrozenLeaderTest`, and failed one case of `AdminCommandsTest`.
+On three simulated nodes, with a write every 50 ms to each of two datasets:
+
+| from fetching the admin cut to the request | requests needed, before and with it | slowest write to the other dataset |
+| --- | --- | --- |
+| 0.1 s | 1, 2 | 12 ms, 107 ms |
+| 0.5 s | 1, 2 | 11 ms, 509 ms |
+| 1.5 s | 1, none of 10 ran | 12 ms, 1,021 ms |
+
+Closing only that dataset, at its gateways and for longer, would mend the stall and the slow client, and was not built. It would still give every first request under a feed 409, which programs for 0.5.0 need not expect.
+So it could serve only requests with `Gridfold-Meant-At`. A plain one, as in the test, cannot be told from one that 0.5.0 promises to run.
 
 **Test.** `AdminCommandsTest.whatLayAtAPausedNodeDropsNoLaterReadings` and the two after it. `soDoesADeletionJustAfterAStall` asserted the old limit, and now sends the header. `aPlainDeletionThatAProxyHeldDropsNoLaterReadings` was expected to fail, and passes. Both forms of the script hold.

@@ -52,7 +52,9 @@ final class ElectionTimeout {
     leader = present;
   }
 
-  /** Bears a silence that a needed voter has shown, in MicroRaft's units, and says how much of it. */
+  /**
+   * Bears a silence that a needed voter has shown, in MicroRaft's units, and says how much of it.
+   */
   long allowFor(long millis) {
     double needed = Math.min((double) millis / RaftLoop.TIMEOUT_MILLIS, mostTimeouts);
     if (needed > timeouts) {

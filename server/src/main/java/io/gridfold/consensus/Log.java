@@ -1,6 +1,5 @@
 package io.gridfold.consensus;
 
-import java.util.Objects;
 import io.gridfold.consensus.ConsensusMessage.BootAnswer;
 import io.gridfold.consensus.RaftLogFile.Frame;
 import io.gridfold.consensus.RaftLogFile.Standing;
@@ -12,6 +11,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Voucher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -163,7 +163,8 @@ final class Log {
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(snapshot == null ? Group.founding(standing.founders()) : snapshot.group());
-    return new BootAnswer(boot, standing.term(), mark().last(), standing.known(), latest, standing.blank(), false);
+    return new BootAnswer(
+        boot, standing.term(), mark().last(), standing.known(), latest, standing.blank(), false);
   }
 
   /** Whether a sync has ended since it was read. */

@@ -320,7 +320,9 @@ final class Participant implements Consensus {
     }
     if (member != null) {
       member.receive(from, message);
-    } else if (unwritable != null && message instanceof BootAsk ask && ask.founders().equals(founders)) {
+    } else if (unwritable != null
+        && message instanceof BootAsk ask
+        && ask.founders().equals(founders)) {
       send(from, unwritable.answer(ask.boot()));
     }
   }
@@ -374,7 +376,10 @@ final class Participant implements Consensus {
     }
     member.start();
     // A larger group can spare its answer, and so need not wait for entries that only it has.
-    if (waitingForDisk && !log.wasWritten() && !log.standing().blank() && log.standing().known().voters().size() == 3) {
+    if (waitingForDisk
+        && !log.wasWritten()
+        && !log.standing().blank()
+        && log.standing().known().voters().size() == 3) {
       unwritable = log;
     }
     failedWakes = member == null ? failedWakes : 0;

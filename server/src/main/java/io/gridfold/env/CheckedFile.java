@@ -1,8 +1,8 @@
 package io.gridfold.env;
 
-import java.util.List;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +34,9 @@ public final class CheckedFile {
   }
 
   /**
-   * The same with no new room, however often it is called. It writes over the {@link AtomicFile#ROOM}
-   * beside the file, and then over the file, so a power loss tears only one of the two.
+   * The same with no new room, however often it is called. It writes over the {@link
+   * AtomicFile#ROOM} beside the file, and then over the file, so a power loss tears only one of the
+   * two.
    */
   public static boolean writeInRoom(Disk disk, String path, byte[] body) {
     String room = path + AtomicFile.ROOM;

@@ -25,7 +25,8 @@ final class SlowVoterTest {
     scene.stop(leader);
     // A simulated disk does one sync at a time, so each vote also waits for those of other files.
     assertTrue(
-        scene.world.runUntil(() -> quick.service().orElseThrow().adminCut() > before + 1, 240 * SECONDS),
+        scene.world.runUntil(
+            () -> quick.service().orElseThrow().adminCut() > before + 1, 240 * SECONDS),
         "the ledger stands still");
   }
 
