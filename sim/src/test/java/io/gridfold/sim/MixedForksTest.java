@@ -110,8 +110,11 @@ final class MixedForksTest {
     int headerBytes = 32;
     int second = Long.BYTES + headerBytes + file.getInt(Long.BYTES);
     int mark = file.limit() - headerBytes;
-    file.put(mark, new byte[20]).putInt(mark + 28, Checksums.crc32c(file.array(), mark, 28));
-    System.arraycopy(file.array(), second, file.array(), Long.BYTES, file.limit() - second);
+    byte[] checked = new byte[headerBytes - Integer.BYTES];
+    file.put(mark, new byte[20]).get(mark, checked);
+    file.putInt(mark + checked.length, Checksums.crc32c(checked));
+    byte[] rest = new byte[file.limit() - second];
+    file.get(second, rest).put(Long.BYTES, rest);
   }
 
   private static void assertIsInNoAnswer(Consumer<ByteBuffer> change) {
