@@ -13,7 +13,7 @@ It ran no script on real nodes, built none of the fixes below, and did not repea
 | `LoadShedderTest`, clients that await answers | It contradicted another case | Its load is cut from 100,000 queries to 59,000. In a run of the old form, 39,478 were refused. The changelog names the change |
 | `merge-lag-refuses-queries` | No | The name now has an easier drill, and is listed as holding though it has never run. The old drill is an open bug |
 | `PairTest` | Yes, it asked for the bug | It asks that nodes serve, and no longer that one is ready. The new probe for Kubernetes has not run |
-| the promise that no node exits over its files | | It was [narrowed](bugs/lost-notes-stop-an-upgraded-node.md) |
+| the promise that no node exits over its files | | It was [narrowed](bugs/lost-notes-stop-an-upgraded-node.md), and has since been put back |
 | `NewLayersTest`, the wide window | | It [fails on some seeds](bugs/small-nodes-dip-while-cuts-are-slow.md), so any change of timing may fail it |
 
 ## Fixes left to try
@@ -24,10 +24,7 @@ It ran no script on real nodes, built none of the fixes below, and did not repea
 | a deletion on early folders is missed | keep the cut that made each dataset |
 | a stray measurement after a restore | let backups carry the quantity |
 | an older Kafka group and a remade dataset | look up the last record before each offset in the dataset |
-| a failed deletion at a frozen leader | close the dataset to writes, and delete at a second request |
-| a pair's trial before a reboot | keep the last start in the voucher's copy |
-| another fork's file in `intake` | set it aside if its first record is damaged, and list those of 0.5.0 at the first stamp |
-| `recover` with no log | save the doubtful tile as `unnamed-N` |
+| a failed deletion at a frozen leader | close the dataset at its gateways, for the commands and the Java client alone. [Closing it at the leader lost](bugs/failed-delete-takes-later-readings.md) |
 | `columns=` has another name for a tag | refuse an unread name while a tag has no column. That stops some sound feeds |
 | a tiny or sorted export | mark the header. That changes what programs read |
 | damage in a large repository | read each object just before its hour leaves the cluster, and add parity. Finding all damage at once does take reading everything |
