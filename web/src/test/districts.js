@@ -1,7 +1,7 @@
 // Dropped files of districts and roads.
 import assert from "node:assert/strict";
 import { eventually } from "./nodes.js";
-import { BERLIN, focused, pageTest, pixel, shows, url, write } from "./site.js";
+import { BERLIN, focused, pageTest, pixel, shows, url, write, writeTagged } from "./site.js";
 
 /** @typedef {import("./site.js").Page} Page */
 
@@ -110,19 +110,10 @@ export function testDistricts() {
   );
 
   pageTest("roads are filtered by direction and class, and show their cars", async (visit) => {
-    const at = `${url}/v1/datasets/roads`;
-    await fetch(`${at}/tags`, {
-      method: "PUT",
-      body: '{"heading": "angle", "class": ["car", "truck"]}',
-    });
     const rows = ["a,12,90,car", "a,14,90,car", "b,110,270,car", "c,80,270,truck"].map(
       (row) => `${row},${Date.now() - 1000},50.02,10.01\n`,
     );
-    await fetch(`${at}/readings`, {
-      method: "POST",
-      headers: { "Content-Type": "text/csv" },
-      body: `sensor,value,heading,class,time,lat,lon\n${rows.join("")}`,
-    });
+    await writeTagged("roads", rows);
     const page = await visit(`${url}/#dataset=roads`);
     const file = JSON.stringify({ type: "FeatureCollection", features: FEATURES });
     await drop(page, file);

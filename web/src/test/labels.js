@@ -1,7 +1,7 @@
 // Each figure stands under its own dataset and filter, and no filter is a dead end.
 import assert from "node:assert/strict";
 import { drop } from "./districts.js";
-import { linked, pageTest, shows, url } from "./site.js";
+import { linked, pageTest, shows, url, writeTagged } from "./site.js";
 
 /** @typedef {import("./site.js").Page} Page */
 
@@ -10,18 +10,10 @@ import { linked, pageTest, shows, url } from "./site.js";
  * @param {string} dataset
  */
 async function tagged(dataset) {
-  const at = `${url}/v1/datasets/${dataset}`;
-  const tags = '{"heading": "angle", "class": ["car", "truck"]}';
-  assert.ok((await fetch(`${at}/tags`, { method: "PUT", body: tags })).ok);
   const rows = ["a,10,0,car", "b,20,0,truck", "c,110,180,car", "d,80,180,truck"].map(
     (row) => `${row},${Date.now() - 1000},50,10\n`,
   );
-  const stored = await fetch(`${at}/readings`, {
-    method: "POST",
-    headers: { "Content-Type": "text/csv" },
-    body: `sensor,value,heading,class,time,lat,lon\n${rows.join("")}`,
-  });
-  assert.ok(stored.ok);
+  await writeTagged(dataset, rows);
   return `${url}/#dataset=${dataset}&range=1h&map=13,50,10&circle=10,50,500`;
 }
 

@@ -12,6 +12,7 @@ import { eventually, folder, freePorts, openBrowser, start, stopAll } from "./no
  */
 
 export const HEADER = "sensor,time,lat,lon,value\n";
+const ADMIN_CUT = "Gridfold-Admin-Cut";
 
 const browser = await openBrowser();
 
@@ -91,14 +92,33 @@ export function pageTest(name, steps) {
 export const shows = (page, selector, text) =>
   page.locator(selector, { hasText: text }).first().waitFor();
 
-/** @type {(dataset: string, rows: string) => Promise<void>} */
-export async function write(dataset, rows) {
-  const reply = await fetch(`${url}/v1/datasets/${dataset}/readings`, {
-    method: "POST",
-    headers: { "Content-Type": "text/csv" },
-    body: HEADER + rows,
+/**
+ * Sends a change to a dataset, and again whenever the node asks for that. Any dataset that another
+ * test creates outdates a deletion's admin cut.
+ * @param {string} method
+ * @param {string} path
+ * @param {string | null} body
+ * @param {Record<string, string>} headers
+ */
+export const change = (method, path, body = null, headers = {}) =>
+  eventually(`${method} ${path} is taken`, async () => {
+    const reply = await fetch(`${url}/v1/datasets/${path}`, { method, headers, body });
+    assert.ok([200, 409, 428, 429, 503].includes(reply.status), await reply.text());
+    if (method === "DELETE") headers[ADMIN_CUT] = reply.headers.get(ADMIN_CUT) ?? "";
+    return reply.ok;
   });
-  assert.equal(reply.status, 200, await reply.text());
+
+/** @type {(dataset: string, rows: string, header?: string) => Promise<void>} */
+export const write = (dataset, rows, header = HEADER) =>
+  change("POST", `${dataset}/readings`, header + rows, { "Content-Type": "text/csv" });
+
+/**
+ * Declares a heading and a class, and writes rows that have them after their sensor and value.
+ * @type {(dataset: string, rows: string[]) => Promise<void>}
+ */
+export async function writeTagged(dataset, rows) {
+  await change("PUT", `${dataset}/tags`, '{"heading": "angle", "class": ["car", "truck"]}');
+  await write(dataset, rows.join(""), "sensor,value,heading,class,time,lat,lon\n");
 }
 
 /**
