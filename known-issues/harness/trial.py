@@ -100,7 +100,7 @@ def run(trial: Callable[[], Verdict], isolated: bool = False) -> NoReturn:
     except (Exception, KeyboardInterrupt) as failure:
         traceback.print_exc()
         status, line = 2, f"NO TRIAL: {failure!r}"
-    print(line, flush=True)
+    print(*line.splitlines(), flush=True)
     sys.exit(status)
 
 
