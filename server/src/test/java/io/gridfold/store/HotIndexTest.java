@@ -2,7 +2,9 @@ package io.gridfold.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.gridfold.hot.HotVersion;
 import io.gridfold.reading.Box;
@@ -274,6 +276,23 @@ class HotIndexTest {
   @ParameterizedTest
   @EnumSource(names = {"SENT_AGAIN", "RESUMES"})
   void disorderThatNoHeadCouldHoldGoesToSideRunsAndTheFrontGoesOn(Habit habit) {
+    Totals recent = recentTotalsAmid(habit);
+    assertTrue(recent.rowsScanned() < recent.count(0) / 3, "scanned " + recent.rowsScanned());
+    rig.verify();
+  }
+
+  /** Expected to fail, so it counts as skipped. It fails once the limit holds. */
+  @Test
+  void aSearchAmidDisorderScansATwentiethOfItsRows() {
+    Totals recent = recentTotalsAmid(Habit.SENT_AGAIN);
+    assertThrows(
+        AssertionError.class,
+        () -> assertTrue(recent.rowsScanned() < recent.count(0) / 20),
+        "the known issue is gone");
+    abort("A known issue: it scans " + recent.rowsScanned() + " of " + recent.count(0));
+  }
+
+  private Totals recentTotalsAmid(Habit habit) {
     start(habit, 256, 50_000, PLENTY, FOR_EVER, 1);
     for (int i = 0; i < 200; i++) {
       add(1_000);
@@ -281,9 +300,7 @@ class HotIndexTest {
       assertTrue(hot().hasFront());
       assertTrue(hot().headRows() <= 8_192);
     }
-    Totals recent = ask(Box.ALL.during(feed.nowMillis() - 150_001, feed.nowMillis()));
-    assertTrue(recent.rowsScanned() < recent.count(0) / 3, "scanned " + recent.rowsScanned());
-    rig.verify();
+    return ask(Box.ALL.during(feed.nowMillis() - 150_001, feed.nowMillis()));
   }
 
   @Test
