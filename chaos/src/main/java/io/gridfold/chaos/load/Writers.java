@@ -169,7 +169,10 @@ final class Writers {
                         reply.body().path("rejected").asLong(0),
                         reply.body().path("expired").asLong(0),
                         reply.body().path("earliest_cut").asLong(reply.call().cut())));
-              } while (reply.call().cameByOldConnection() && ++connections < OLD_CONNECTIONS);
+                // A node that is still starting gives the same refusal on every connection.
+              } while (reply.call().cameByOldConnection()
+                  && ++connections < OLD_CONNECTIONS
+                  && api.isReady(node));
               stored.set(reply.call().ok());
             });
     if (!sent) {
