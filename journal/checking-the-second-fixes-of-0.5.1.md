@@ -20,14 +20,8 @@ It ran no script on real nodes, built none of the fixes below, and did not repea
 
 | open bug | fix |
 | --- | --- |
-| a backup deletes a lost manifest's objects | keep a second copy of the manifest, or spare the objects that its parts' notes name |
-| a deletion on early folders is missed | keep the cut that made each dataset |
-| a stray measurement after a restore | let backups carry the quantity |
-| an older Kafka group and a remade dataset | look up the last record before each offset in the dataset |
 | a failed deletion at a frozen leader | close the dataset at its gateways, for the commands and the Java client alone. [Closing it at the leader lost](bugs/failed-delete-takes-later-readings.md) |
-| `columns=` has another name for a tag | refuse an unread name while a tag has no column. That stops some sound feeds |
-| a tiny or sorted export | mark the header. That changes what programs read |
-| damage in a large repository | read each object just before its hour leaves the cluster, and add parity. Finding all damage at once does take reading everything |
+| damage in a large repository | add parity. Finding all damage at once does take reading everything |
 
 ## Arguments that hold
 

@@ -1,13 +1,15 @@
-# An import waits for another dataset's restore
-
-**Open. No fix has been tried.**
+# An import waited for another dataset's restore
 
 **Found by** an independent test of the fixes of input.
 
 **How it showed.** A CSV with an unused `heading` column stored nothing in 40 s. No release has it.
 
-**Cause,** by reading. `ExportSources.anyHolds` asks each dataset with that tag, and takes its lasting 503 for a passing one.
+**Cause.** `ExportSources.anyHolds` asked each dataset with that tag, and took its lasting 503 for a passing one.
 
-**To try.** Stop at once and name `--drop-tags`, or pass over a dataset whose restore has not reached that time.
+**Fix.** It passes over a dataset whose restore has not loaded that time. Such a dataset gives no export of it either.
 
-**Test.** `known-issues/import-waits-for-another-datasets-restore.py`, which is expected to fail.
+**Not chosen.** Stopping with the advice `--drop-tags` would refuse a sound file.
+
+**Cost.** A tiny or sorted export from before that restore counts as [another cluster's](tiny-or-sorted-export-loses-tags.md).
+
+**Test.** `UnfinishedRestoreIT.aResumedRestoreClosesNothingAgainAndHoldsUpNoImport`. The script failed before, and holds.

@@ -20,4 +20,6 @@ So refusing the first drops sound readings. `wrong-tag-key-is-stored-as-null` sh
 
 **A second independent test** found a regression: a right `gps.cog` was refused beside `gps.sog`, and `heading` beside `heating`, since any slip counted in a long name. Keys with a space were missed. `DroppedTagsTest` has both, seen to fail before.
 
-**A stricter rule for `columns=` is possible:** refuse any unread name while a tag has no column. It was not chosen, since declaring a tag would then stop a running feed that lists a `note`.
+**A failed attempt.** A stricter rule was built: while a tag's key or column is absent, refuse any unread name that holds a value of that tag. On a real node the script then held.
+But a parked car with `"accuracy": 5` under a right `tag.heading=bearing` got 400, and so did `columns=sensor,time,lat,lon,value,accuracy`. Both get 200 without the rule.
+The manual of 0.5.0 promises that other columns are ignored and that a missing tag is null, so it was not kept.

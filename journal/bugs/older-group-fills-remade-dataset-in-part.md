@@ -10,7 +10,11 @@
 
 **Cost.** An older group whose records were all bad needs another `--group` too.
 
-**Still open.** A remade dataset that has other readings or a retention, or that the token may not read, looks like the old one. A fix is left to try: read the last record before each offset, and ask the dataset for its reading.
-It needs the right to read, and the options that the record was stored with. `norIfTheNewOneHasOtherReadings` is expected to fail.
+**A second fix.** A remade dataset with other readings or a retention looked like the old one. `EarlierRecords` now reads the 20 records before each such offset, and refuses if the dataset has nothing at the place of any reading that it should still keep.
+It asks only for places, since other options or another clock may have given the times and values. The list of datasets now says what an earlier, shorter retention has dropped.
+That costs up to 100 small queries, once. A group whose last readings were all lost, or lay outside its token's area, needs another `--group` too.
+`norIfTheNewOneHasOtherReadings` was seen to fail without it, and `anOlderGroupGoesOnIfItsReadingsAreThereOrHaveExpired` guards sound groups.
+
+**Still open.** Nothing shows the difference if the token may not read, Kafka has deleted those records, or the new dataset has readings at their places. Refusing then would stop sound groups. `norIfKafkaHasDeletedTheirRecords` is expected to fail.
 
 **Test.** `KafkaDatasetsIT.olderOffsetsDoNotOutliveTheirDataset`, seen to fail without the fix.

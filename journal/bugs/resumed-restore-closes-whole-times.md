@@ -1,13 +1,14 @@
-# A resumed restore refuses hours that it had loaded
-
-**Open. No fix has been tried.**
+# A resumed restore refused hours that it had loaded
 
 **Found by** an independent test of the fixes of restores.
 
-**How it showed.** After `--from now-1d --merge`, whole hours got 503 until they were loaded anew. No release has it.
+**How it showed.** After `--from now-1d --merge`, whole hours got 503 until they were loaded anew. So they did after `--as NAME --merge`. No release has it.
 
-**Cause,** by reading. A note lists only the objects that lie wholly within its times, so one that straddles them always counts as new.
+**Cause.** A merge marked all its times if any object was new. A note listed only the objects that lay wholly within its times, so one that straddled them was always new. A restore with `--as` leaves no note.
 
-**To try.** Mark only the hours of the objects that are new.
+**Fix.** A merge marks only the times that are new. A note has the wanted times of each straddling object.
+A mark also names its run's `--to`, so a run with the same `--from` and sources knows without a note that those times are either loaded or still marked.
 
-**Test.** `known-issues/resumed-restore-closes-whole-times.py`, which is expected to fail.
+**Cost.** Notes are a little longer. A run with `--as` and another `--from` or a later backup is another restore, and marks all its times.
+
+**Test.** `UnfinishedRestoreIT.aResumedRestoreClosesNothingAgainAndHoldsUpNoImport`, seen to fail without the fix, and `ArchiveTest.aMergeAddsOnlyTheTimesThatNoRestoreHasAskedFor`. The script holds.

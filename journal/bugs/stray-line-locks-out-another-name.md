@@ -11,10 +11,10 @@ It then keeps the names that a node has had in two different minutes.
 
 **Not chosen.** Checking nothing in such datasets would average any two measurements for ever.
 
-**A fix left to try.** A backup could carry the quantity, which would end the doubt after a restore, though not after an upgrade. It was not built.
+**Later.** A backup now [carries the quantity](stray-line-after-a-restore.md), which ends the doubt after a restore, though not after an upgrade.
 
 **Cost.** A stray measurement that comes in those minutes is averaged in, as in 0.5.0, and later too if it came twice. Before this fix it was refused unless it came first. The lockout was judged worse, since it lasted until the dataset was deleted, and InfluxDB's clients drop what is refused. A stray line and then the feed's first look just like the feed's first and then a stray one,
-so no rule takes the second line of one pair and refuses that of the other. `aStrayLineIsRefusedJustAfterARestore` is expected to fail. The ledger's text for a quantity may now be a list.
+so no rule takes the second line of one pair and refuses that of the other. `aStrayLineIsRefusedJustAfterAnUpgrade` is expected to fail. The ledger's text for a quantity may now be a list.
 
 **Test.** `QuantityClaimsTest.noFirstLineLocksTheFeedOutOfADatasetThatHasReadings` and `aLineThatIsNamedLikeSuchADatasetEndsItsTrialAtOnce`, seen to fail without the fix. The script now holds.
 

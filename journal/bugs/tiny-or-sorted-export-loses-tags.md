@@ -12,7 +12,9 @@ A node and the ingest know a whole export from 20 rows on, whose order comes by 
 **A failed attempt.** At first any text with a source was refused. That refused the very file which had filled the source, and three tests of ordinary use failed.
 So text in order of time still loads, unless that is also a tiny export's order.
 
-**Not chosen.** Quotes around the tags' names in the header would survive `sort`. But they would change what every program reads that splits the header at commas.
+**A second failed attempt.** A node put quotes around the tags' names in the header, and `import` refused such a header unless they were declared. `other-clusters-tiny-export-loses-tags` then held.
+But 0.5.0's `export -o FILE` no longer knew its own file: its second run against that node exited with 1, and with 0 without the quotes. An upgrade of the nodes would stop nightly exports, so it was not kept.
+Sparing that command would leave every other program that splits the header at commas, and the mark does nothing for JSON.
 
 **What only such a mark could settle.** An export from another cluster that has lost its order, or one that was sorted by time, can have the same bytes as a program's own file with unused columns, and meet the same cluster.
 The manual promises that such a file loads. `other-clusters-tiny-export-loses-tags` shows it. A token that may not read the source finds none either.

@@ -8,6 +8,9 @@ Parity would mend more of what is found, and find nothing sooner.
 **Why it does not read all.** At 35 billion readings a day and [14.2 bytes](../incremental-backups.md) each, `--keep 400d` is about 200 TB, or 2.3 GB a second around the clock. Nightly backups would never end, which loses more than late notice does.
 `backup --full` and `restore --dry-run` read it all for those who can afford that.
 
-**Untried.** That argument is about notice, and the loss could still be made rarer. Reading each object once more just before its hour leaves the cluster, while it can be mended, would cost one night's worth. Parity would cover later damage.
+**What was done.** That argument is about notice, and the loss is now rarer. If `--keep` outlasts a retention, a backup also reads the objects whose readings the cluster will drop within two more gaps like the last one, and mends them.
+With 30 days of retention, an object's one turn came on its 15th day on average, and later damage was for good. It is now also read on its last two nights, which costs two nights' worth of reading.
+Damage after that is still found late, and cannot be mended. Parity was not built, since it finds nothing sooner.
+`anObjectIsReadOutOfTurnJustBeforeTheClusterDropsItsReadings` was seen to fail without this.
 
 **Test.** `BackupFaultsTest.oneBackupFindsAllDamageInALargeRepository` is expected to fail.

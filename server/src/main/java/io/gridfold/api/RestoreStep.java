@@ -3,11 +3,13 @@ package io.gridfold.api;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Unrestored;
+import java.util.regex.Pattern;
 
 /**
  * What a restore tells the cluster about one dataset.
  *
  * @param tags those of a dataset that it creates
+ * @param quantity that of a dataset that it creates, or empty
  * @param source names the backup that the times are of; empty for all
  * @param missing the times of which queries are to be refused. With any of them and no id, a
  *     missing dataset is created
@@ -16,23 +18,34 @@ import io.gridfold.reading.Unrestored;
  * @param origin a note for later backups, which outlives the dataset; or empty
  */
 public record RestoreStep(
-    Tags tags, String source, Periods missing, int datasetId, Periods whole, String origin) {
-  public static RestoreStep beginning(Tags tags, String source, Periods missing, int datasetId) {
-    return new RestoreStep(tags, source, missing, datasetId, Periods.NONE, "");
+    Tags tags,
+    String quantity,
+    String source,
+    Periods missing,
+    int datasetId,
+    Periods whole,
+    String origin) {
+  /** Fits every text that the ledger can hold for a quantity. */
+  public static final Pattern QUANTITY = Pattern.compile("[?*]?[\\w.,+-]*");
+
+  public static RestoreStep beginning(
+      Tags tags, String quantity, String source, Periods missing, int datasetId) {
+    return new RestoreStep(tags, quantity, source, missing, datasetId, Periods.NONE, "");
   }
 
   public static RestoreStep finishing(int datasetId, String source, Periods whole) {
-    return new RestoreStep(Tags.NONE, source, Periods.NONE, datasetId, whole, "");
+    return new RestoreStep(Tags.NONE, "", source, Periods.NONE, datasetId, whole, "");
   }
 
   public static RestoreStep noting(int datasetId, String origin) {
-    return new RestoreStep(Tags.NONE, "", Periods.NONE, datasetId, Periods.NONE, origin);
+    return new RestoreStep(Tags.NONE, "", "", Periods.NONE, datasetId, Periods.NONE, origin);
   }
 
   public static RestoreStep parse(String text) {
     String[] lines = text.split("\n", -1);
     return new RestoreStep(
         Tags.parse(lines[0]),
+        lines[6],
         lines[5],
         Periods.parse(lines[1]),
         Integer.parseInt(lines[2]),
@@ -49,7 +62,8 @@ public record RestoreStep(
         Integer.toString(datasetId),
         whole.text(),
         origin,
-        source);
+        source,
+        quantity);
   }
 
   public Unrestored applyTo(Unrestored before) {

@@ -54,6 +54,7 @@ public interface Service extends Changes {
    * @param fallenHorizons the higher ones that it has had, by numbers that rise with each fall
    * @param unrestored the times that its restore has yet to load
    * @param lostAt the last cut that accepted a loss of its readings, or 0
+   * @param quantity what line protocol may write to it, as the ledger spells that; or empty
    */
   record DatasetInfo(
       String name,
@@ -62,14 +63,15 @@ public interface Service extends Changes {
       Tags tags,
       Map<Integer, Long> fallenHorizons,
       Unrestored unrestored,
-      long lostAt) {
+      long lostAt,
+      String quantity) {
     public DatasetInfo(
         String name,
         long retentionMillis,
         long horizonMillis,
         Tags tags,
         Map<Integer, Long> fallenHorizons) {
-      this(name, retentionMillis, horizonMillis, tags, fallenHorizons, Unrestored.NONE, 0);
+      this(name, retentionMillis, horizonMillis, tags, fallenHorizons, Unrestored.NONE, 0, "");
     }
 
     public DatasetInfo(String name, long retentionMillis, long horizonMillis, Tags tags) {
@@ -79,6 +81,11 @@ public interface Service extends Changes {
     public DatasetInfo(String name, long retentionMillis, long horizonMillis) {
       this(name, retentionMillis, horizonMillis, Tags.NONE);
     }
+
+    /** The highest horizon that it has had. */
+    public long droppedBeforeMillis() {
+      return fallenHorizons.values().stream().reduce(horizonMillis, Math::max);
+    }
   }
 
   /**
@@ -87,16 +94,18 @@ public interface Service extends Changes {
    * @param ids by name, what tells each from earlier and later ones of that name. A file has none
    * @param writers the processes that wrote the ledger's entries, by the first cut of each
    * @param origins the notes that restores have left with {@link RestoreStep#noting}
+   * @param births by name, the cut that made each. It is 0 or absent if that is not known
    */
   record Catalog(
       long cut,
       List<DatasetInfo> datasets,
       Map<String, Integer> ids,
       Map<Long, Long> writers,
-      List<String> origins) {
+      List<String> origins,
+      Map<String, Long> births) {
     public Catalog(
         long cut, List<DatasetInfo> datasets, Map<String, Integer> ids, Map<Long, Long> writers) {
-      this(cut, datasets, ids, writers, List.of());
+      this(cut, datasets, ids, writers, List.of(), Map.of());
     }
 
     public Catalog(long cut, List<DatasetInfo> datasets, Map<String, Integer> ids) {

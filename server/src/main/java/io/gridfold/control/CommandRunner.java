@@ -213,7 +213,8 @@ final class CommandRunner implements Policy {
     FirstLayers.add(draft, dataset, Tile.Stage.FIRST, command.places(), placer);
     if (command.kind() == AdminCommand.Kind.BEGIN_RESTORE) {
       RestoreStep step = command.restoreStep();
-      draft.datasets.add(draft.datasets.removeLast().with(step.tags()).after(step));
+      draft.datasets.add(
+          draft.datasets.removeLast().with(step.tags()).measuring(step.quantity()).after(step));
     }
   }
 }

@@ -4,6 +4,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.Gaps;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.RestoreNote;
@@ -72,7 +73,8 @@ final class Draft {
   }
 
   int addDataset(String name, long retentionMillis, long horizonMillis) {
-    datasets.add(new Dataset(nextDataset, name, retentionMillis, horizonMillis));
+    long bornAt = map.has(Feature.RESTORES) ? cut : 0;
+    datasets.add(new Dataset(nextDataset, name, retentionMillis, horizonMillis, bornAt));
     return nextDataset++;
   }
 

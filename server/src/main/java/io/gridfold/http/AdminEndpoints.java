@@ -97,6 +97,10 @@ record AdminEndpoints(Service service) {
     long millis = firstRetention(parameters);
     Periods times = times(parameters.require("times"));
     String source = note(parameters, "source");
+    String quantity = Objects.requireNonNullElse(parameters.get("quantity"), "");
+    if (!RestoreStep.QUANTITY.matcher(quantity).matches()) {
+      throw HttpError.badRequest("quantity must be as a backup has it, but got " + quote(quantity));
+    }
     int id = datasetId(parameters);
     exchange.readBody(
         new Body(
@@ -109,7 +113,7 @@ record AdminEndpoints(Service service) {
                     changes(exchange)
                         .restore(
                             dataset,
-                            RestoreStep.beginning(tags(bytes, length), source, times, id),
+                            RestoreStep.beginning(tags(bytes, length), quantity, source, times, id),
                             millis))));
   }
 

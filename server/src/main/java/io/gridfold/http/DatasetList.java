@@ -47,6 +47,9 @@ final class DatasetList {
       out.writeStringProperty("name", dataset.name());
       out.writeNumberProperty("retention_ms", dataset.retentionMillis());
       out.writeNumberProperty("horizon_ms", dataset.horizonMillis());
+      if (dataset.droppedBeforeMillis() > dataset.horizonMillis()) {
+        out.writeNumberProperty("dropped_before_ms", dataset.droppedBeforeMillis());
+      }
       if (!dataset.tags().isEmpty()) {
         out.writePOJOProperty("tags", TagsJson.write(dataset.tags()));
       }

@@ -76,7 +76,7 @@ final class Routes {
                 PUT,
                 DATASET + "/restore",
                 ADMIN,
-                List.of("id", "source", "times", "retention"),
+                List.of("id", "source", "times", "retention", "quantity"),
                 admin::beginRestore)
             .readingBody(),
         new Route(POST, DATASET + "/restore", ADMIN, List.of("id", "origin"), admin::noteOrigin),

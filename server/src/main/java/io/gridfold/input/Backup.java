@@ -19,9 +19,10 @@ public final class Backup {
   /**
    * The cut, the number of datasets, and each one's name, retention and horizon. From version 2 on,
    * a 16-bit length and the text of its tags follow. Nodes of 0.5.1 or later add what earlier
-   * releases pass over: each dataset's last cut with an accepted loss, and the text of its
-   * unrestored times with a 32-bit length; the number of restores' notes, and each with a 16-bit
-   * length; and in a whole backup, the body of a {@link #PART}.
+   * releases pass over: each dataset's first cut and its last with an accepted loss, the text of
+   * its unrestored times with a 32-bit length, and that of its quantity with a 16-bit length; the
+   * number of restores' notes, and each with a 16-bit length; and in a whole backup, the body of a
+   * {@link #PART}.
    */
   static final byte CATALOG = 'C';
 

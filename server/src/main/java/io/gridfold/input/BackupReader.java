@@ -130,13 +130,17 @@ public final class BackupReader {
   }
 
   private static Service.Catalog withIds(Service.Catalog read, ByteBuffer events, ByteBuffer body) {
+    var births = new HashMap<String, Long>();
+    var quantities = new HashMap<String, String>();
     var lostAt = new HashMap<String, Long>();
     var unrestored = new HashMap<String, Unrestored>();
     var origins = new ArrayList<String>();
     if (events.hasRemaining()) {
       for (Service.DatasetInfo one : read.datasets()) {
+        births.put(one.name(), events.getLong());
         lostAt.put(one.name(), events.getLong());
         unrestored.put(one.name(), Unrestored.parse(text(events, events.getInt())));
+        quantities.put(one.name(), text(events, events.getChar()));
       }
       for (int left = events.getInt(); left > 0; left--) {
         origins.add(text(events, events.getChar()));
@@ -158,13 +162,14 @@ public final class BackupReader {
               one.tags(),
               fallen,
               unrestored.getOrDefault(one.name(), Unrestored.NONE),
-              lostAt.getOrDefault(one.name(), 0L)));
+              lostAt.getOrDefault(one.name(), 0L),
+              quantities.getOrDefault(one.name(), "")));
     }
     var writers = new HashMap<Long, Long>();
     while (body.hasRemaining()) {
       writers.put(body.getLong(), body.getLong());
     }
-    return new Service.Catalog(read.cut(), datasets, ids, writers, origins);
+    return new Service.Catalog(read.cut(), datasets, ids, writers, origins, births);
   }
 
   private static String text(ByteBuffer body, int length) {

@@ -61,12 +61,17 @@ public final class BackupWriter {
   private ByteBuffer lossesAndRestores() {
     var body =
         ByteBuffer.allocate(
-            catalog.datasets().stream().mapToInt(one -> 12 + one.unrestored().text().length()).sum()
+            catalog.datasets().stream()
+                    .mapToInt(
+                        one -> 22 + one.unrestored().text().length() + one.quantity().length())
+                    .sum()
                 + 4
                 + catalog.origins().stream().mapToInt(text -> 2 + text.length()).sum());
     for (Service.DatasetInfo dataset : catalog.datasets()) {
       byte[] times = dataset.unrestored().text().getBytes(StandardCharsets.US_ASCII);
-      body.putLong(dataset.lostAt()).putInt(times.length).put(times);
+      byte[] quantity = dataset.quantity().getBytes(StandardCharsets.US_ASCII);
+      body.putLong(catalog.births().getOrDefault(dataset.name(), 0L)).putLong(dataset.lostAt());
+      body.putInt(times.length).put(times).putChar((char) quantity.length).put(quantity);
     }
     body.putInt(catalog.origins().size());
     catalog

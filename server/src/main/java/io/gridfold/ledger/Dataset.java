@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  * @param lostAt the last cut that accepted a loss of its readings, or 0
  * @param awaitsClocks its retention was set while the clocks were not, so its horizon has yet to
  *     move
+ * @param bornAt the cut that made it, or 0 if that was before 0.5.1
  */
 public record Dataset(
     @JsonProperty("id") int id,
@@ -54,7 +55,8 @@ public record Dataset(
         String unrestored,
     @JsonProperty("lostAt") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lostAt,
     @JsonProperty("awaitsClocks") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean awaitsClocks) {
+        boolean awaitsClocks,
+    @JsonProperty("bornAt") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long bornAt) {
   public static final int MAX_COUNT = 1_000;
 
   /**
@@ -67,7 +69,11 @@ public record Dataset(
       @JsonProperty("nextStream") int nextStream) {}
 
   public Dataset(int id, String name, long retentionMillis, long horizonMillis) {
-    this(id, name, retentionMillis, horizonMillis, List.of(), "", "", "", 0, false);
+    this(id, name, retentionMillis, horizonMillis, 0);
+  }
+
+  public Dataset(int id, String name, long retentionMillis, long horizonMillis, long bornAt) {
+    this(id, name, retentionMillis, horizonMillis, List.of(), "", "", "", 0, false, bornAt);
   }
 
   public Dataset with(Tags newTags) {
@@ -81,7 +87,8 @@ public record Dataset(
         quantity,
         unrestored,
         lostAt,
-        awaitsClocks);
+        awaitsClocks,
+        bornAt);
   }
 
   public Dataset measuring(String newQuantity) {
@@ -95,7 +102,8 @@ public record Dataset(
         newQuantity,
         unrestored,
         lostAt,
-        awaitsClocks);
+        awaitsClocks,
+        bornAt);
   }
 
   public Dataset after(RestoreStep step) {
@@ -110,7 +118,8 @@ public record Dataset(
         quantity,
         times.text(),
         lostAt,
-        awaitsClocks);
+        awaitsClocks,
+        bornAt);
   }
 
   public Dataset withLossAt(long cut) {
@@ -124,7 +133,8 @@ public record Dataset(
         quantity,
         unrestored,
         cut,
-        awaitsClocks);
+        awaitsClocks,
+        bornAt);
   }
 
   public Dataset awaitingClocks(boolean awaits) {
@@ -138,7 +148,8 @@ public record Dataset(
         quantity,
         unrestored,
         lostAt,
-        awaits);
+        awaits,
+        bornAt);
   }
 
   /** Throws a refusal if a restore has yet to load readings of a box's times. */
@@ -172,7 +183,8 @@ public record Dataset(
         quantity,
         unrestored,
         lostAt,
-        awaitsClocks);
+        awaitsClocks,
+        bornAt);
   }
 
   public Dataset lowered(long newRetentionMillis, long newHorizonMillis, Change.NextIds next) {
@@ -187,7 +199,8 @@ public record Dataset(
         quantity,
         unrestored,
         lostAt,
-        awaitsClocks);
+        awaitsClocks,
+        bornAt);
   }
 
   /** The earliest time that counts in a tile's files. */
@@ -215,7 +228,8 @@ public record Dataset(
         Tags.parse(tags),
         drops.stream().collect(Collectors.toMap(Drop::nextTile, Drop::horizonMillis, Math::max)),
         Unrestored.parse(unrestored),
-        lostAt);
+        lostAt,
+        quantity);
   }
 
   /** The part of a box that retention has left. */

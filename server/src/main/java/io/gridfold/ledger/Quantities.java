@@ -39,7 +39,16 @@ public record Quantities(Stage stage, List<String> names) {
   }
 
   public static Quantities of(Dataset dataset) {
-    String text = dataset.quantity();
+    return parse(dataset.quantity());
+  }
+
+  /** The text for a copy under another name, which also takes the lines that are named like it. */
+  public static String renamed(String text, String copy) {
+    Quantities saved = parse(text);
+    return saved.allow(copy, copy) ? text : text + "," + copy;
+  }
+
+  private static Quantities parse(String text) {
     Stage stage =
         Stream.of(Stage.GUESSED, Stage.ON_TRIAL)
             .filter(one -> text.startsWith(one.mark))

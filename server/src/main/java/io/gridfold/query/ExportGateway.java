@@ -232,7 +232,9 @@ public final class ExportGateway {
                 .collect(Collectors.toMap(Chain.Reign::firstCut, Chain.Reign::writer)),
             order.scan.mayRepeat()
                 ? context.map().origins().stream().map(RestoreNote::text).toList()
-                : List.of());
+                : List.of(),
+            opening.listing.datasets().stream()
+                .collect(Collectors.toMap(Dataset::name, Dataset::bornAt)));
     var export =
         new TileExport(
             context,

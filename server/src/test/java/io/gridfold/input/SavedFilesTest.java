@@ -17,7 +17,8 @@ class SavedFilesTest {
   void wholeDegreesInARowThatEndsInACommaMayBeADecimalComma() {
     assertEquals(
         read(CSV, START + "52,13,47.5"), read(CSV, START + "52,13,47.5,\n", "decimal=point"));
-    for (String split : List.of("52,5,13.4,\n", "52,5,13,\n", "52.5,13,47,\n", "52.5,13.4,47,5,\n")) {
+    for (String split :
+        List.of("52,5,13.4,\n", "52,5,13,\n", "52.5,13,47,\n", "52.5,13.4,47,5,\n")) {
       assertThrows(BadInputException.class, () -> read(CSV, START + split));
     }
   }

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
+import io.gridfold.api.RestoreStep;
 import io.gridfold.api.Service;
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
 import io.gridfold.sim.client.Rig;
@@ -71,6 +73,18 @@ class QuantityClaimsTest {
   }
 
   @Test
+  void norDoesOneThatIsNamedLikeItLockOutAFeed() {
+    await(one.declare("speed", Tags.parse("heading"))).join();
+    await(one.claimQuantity("speed", "cars")).join();
+    world.runFor(SECONDS);
+    await(other.claimQuantity("speed", "cars")).join();
+    assertTrue(
+        await(one.claimQuantity("speed", "speed")).isCompletedExceptionally(),
+        "the stray line is taken");
+    await(one.claimQuantity("speed", "cars")).join();
+  }
+
+  @Test
   void noFirstLineLocksTheFeedOutOfADatasetThatHasReadings() {
     fill("fleet");
     await(one.claimQuantity("fleet", "coolant")).join();
@@ -108,8 +122,18 @@ class QuantityClaimsTest {
   }
 
   @Test
-  @ExpectedToFail("the stray line is taken")
   void aStrayLineIsRefusedJustAfterARestore() {
+    await(one.restore("fleet", RestoreStep.beginning(Tags.NONE, "cars", "a", Periods.ALL, 0), 0))
+        .join();
+    fill("fleet");
+    assertRefused(other.claimQuantity("fleet", "coolant"));
+    await(one.claimQuantity("fleet", "cars")).join();
+    assertRefused(one.claimQuantity("fleet", "coolant"));
+  }
+
+  @Test
+  @ExpectedToFail("the stray line is taken")
+  void aStrayLineIsRefusedJustAfterAnUpgrade() {
     fill("fleet");
     await(one.claimQuantity("fleet", "cars")).join();
     assertTrue(

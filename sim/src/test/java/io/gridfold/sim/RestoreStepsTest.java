@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 /** What a restore tells one node holds at all of them, and outlives their restarts. */
 class RestoreStepsTest {
   private static final RestoreStep BEGIN =
-      RestoreStep.beginning(Tags.parse("class:car"), "a", Periods.of(100, 200), 0);
+      RestoreStep.beginning(Tags.parse("class:car"), "", "a", Periods.of(100, 200), 0);
 
   private final World world = new World(1);
   private final Rig rig =
@@ -66,6 +66,16 @@ class RestoreStepsTest {
     restartAfterASnapshot();
     var part = nodes().getLast().exportAll(Scan.ALL.during(new Hours(1, 1)), OptionalLong.empty());
     assertEquals(List.of("monday"), await(part).join().catalog().origins());
+  }
+
+  @Test
+  void aBackupIsToldTheCutThatMadeEachDataset() {
+    long before = await(nodes().getFirst().datasets()).join().cut();
+    long made = await(nodes().getFirst().create("noise")).join();
+    await(nodes().getFirst().declare("noise", BEGIN.tags())).join();
+    restartAfterASnapshot();
+    long bornAt = await(nodes().getLast().exportAll()).join().catalog().births().get("noise");
+    assertTrue(before < bornAt && bornAt <= made, before + ", " + bornAt + ", " + made);
   }
 
   private void restartAfterASnapshot() {

@@ -11,11 +11,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A single backup file, which is checked whole before any of it is loaded. */
@@ -80,14 +78,15 @@ final class FileReadings implements SavedReadings {
   }
 
   @Override
-  public Set<String> knownTo(String cluster, Service.Catalog catalog) {
+  public Function<String, Periods> newTo(String cluster, Service.Catalog catalog) {
     Service.Catalog saved = Objects.requireNonNull(checked);
-    return saved.ids().keySet().stream()
-        .filter(name ->
-            !choice.renames()
+    return name ->
+        !choice.renames()
                 && Moment.of(saved).leadsTo(catalog)
-                && Objects.equals(saved.ids().get(name), catalog.ids().get(name)))
-        .collect(Collectors.toSet());
+                && saved.ids().get(name) instanceof Integer id
+                && id.equals(catalog.ids().get(name))
+            ? Periods.NONE
+            : Periods.ALL;
   }
 
   @Override

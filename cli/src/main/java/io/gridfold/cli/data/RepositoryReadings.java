@@ -22,7 +22,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -199,16 +198,16 @@ final class RepositoryReadings implements SavedReadings {
   }
 
   @Override
-  public Set<String> knownTo(String cluster, Service.Catalog catalog) throws IOException {
+  public Function<String, Periods> newTo(String cluster, Service.Catalog catalog)
+      throws IOException {
     if (choice.renames()) {
-      return Set.of();
+      return _ -> Periods.ALL;
     }
     Set<HourObject> wanted = items.stream().map(Item::object).collect(Collectors.toSet());
-    var known = new HashSet<>(catalog.ids().keySet());
-    repository
-        .newTo(cluster, catalog, chosen.stream().map(one -> one.only(wanted::contains)).toList())
-        .forEach(one -> known.remove(one.name()));
-    return known;
+    Map<String, Periods> times =
+        repository.newTo(
+            cluster, catalog, chosen.stream().map(one -> one.only(wanted::contains)).toList());
+    return name -> times.getOrDefault(name, Periods.NONE);
   }
 
   @Override
@@ -246,7 +245,6 @@ final class RepositoryReadings implements SavedReadings {
     List<Series> restored =
         some.stream()
             .filter(one -> choice.takes(one.name()) && ids.containsKey(one.name()))
-            .map(this::withinTimes)
             .toList();
     if (restored.isEmpty()) {
       return;
@@ -269,7 +267,8 @@ final class RepositoryReadings implements SavedReadings {
   /** With a key that may only read, the cluster keeps the note. */
   private void noteBegun(Gridfold cluster, String id, Service.Catalog catalog, List<Series> some) {
     try {
-      repository.noteRestoreBegun(id, catalog, some);
+      repository.noteRestoreBegun(
+          id, catalog, some, choice.times().fromMillis(), choice.times().toMillis());
       isNoted = true;
     } catch (IOException e) {
       Progress.say(
@@ -353,7 +352,7 @@ final class RepositoryReadings implements SavedReadings {
       damaged++;
       damagedTimes.merge(
           item.dataset,
-          Periods.of(item.object().keptFromMillis(), item.object().untilMillis()),
+          item.object().times(),
           (some, more) -> some.plus(more).joinedTo(RestoreMarks.MOST_PERIODS, 0));
       Progress.say(String.valueOf(e.getMessage()));
     }

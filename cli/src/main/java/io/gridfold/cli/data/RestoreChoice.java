@@ -3,6 +3,7 @@ package io.gridfold.cli.data;
 import io.gridfold.api.Service;
 import io.gridfold.http.TimeRange;
 import io.gridfold.input.BadInputException;
+import io.gridfold.ledger.Quantities;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
@@ -77,7 +78,7 @@ final class RestoreChoice {
 
   /** The same for runs with the same {@code --from}, though that may move with the clock. */
   String startWord() {
-    return "from" + Integer.toHexString(Objects.hash(from, tz));
+    return "from" + Integer.toHexString(Objects.hash(from, tz)) + "-";
   }
 
   /** The chosen ones of a backup's datasets, under their new names. */
@@ -107,7 +108,10 @@ final class RestoreChoice {
                     one.tags(),
                     Map.of(),
                     one.unrestored(),
-                    0))
+                    0,
+                    nameOf(one.name()).equals(one.name())
+                        ? one.quantity()
+                        : Quantities.renamed(one.quantity(), nameOf(one.name()))))
             .toList());
   }
 

@@ -1,5 +1,6 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.api.Service;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
@@ -8,10 +9,11 @@ import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Unrestored;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -21,8 +23,8 @@ import java.util.stream.Stream;
 
 /**
  * Has a cluster refuse queries of the times that a restore has yet to load. A mark names its source
- * as its {@code --from} and words like {@code ID.CUT}, and only a restore of at least those cuts
- * ends it. One thread uses it.
+ * as its {@code --from}, its end and words like {@code ID.CUT}, and only a restore of at least
+ * those cuts ends it. One thread uses it.
  */
 final class RestoreMarks {
   /** So many fit in a request's line. */
@@ -47,41 +49,77 @@ final class RestoreMarks {
     this.choice = choice;
   }
 
-  /** Marks the datasets that exist, but not one that has had or asked for all these readings. */
+  /** Marks the datasets that exist, but not for the readings that they have had or asked for. */
   void beginMerges(Listing listing) throws IOException {
     List<String> datasets =
         plan.datasets().stream()
-            .filter(one -> listing.ids().containsKey(one) && !plan.times(one).isEmpty())
+            .filter(
+                one -> listing.ids().containsKey(one) && !plan.times(one, Periods.ALL).isEmpty())
             .toList();
-    Set<String> known = datasets.isEmpty() ? Set.of() : known();
-    datasets.stream()
-        .filter(one -> !known.contains(one))
-        .forEach(one -> begin(one, "&id=" + listing.id(one)));
+    if (datasets.isEmpty()) {
+      return;
+    }
+    Function<String, Periods> added = added();
+    for (String dataset : datasets) {
+      Periods times = plan.times(dataset, added.apply(dataset));
+      if (!times.isEmpty()) {
+        begin(dataset, times, "&id=" + listing.id(dataset));
+      }
+    }
   }
 
-  private Set<String> known() throws IOException {
+  private Function<String, Periods> added() throws IOException {
     try {
-      return saved.knownTo(client.clusterId().orElse(""), RestoreCommand.catalogOf(client));
+      Service.Catalog catalog = RestoreCommand.catalogOf(client);
+      Function<String, Periods> unknown = saved.newTo(client.clusterId().orElse(""), catalog);
+      return name ->
+          catalog.datasets().stream()
+              .filter(one -> one.name().equals(name))
+              .flatMap(this::begunBefore)
+              .reduce(unknown.apply(name), Periods::minus);
     } catch (GridfoldException _) {
       // A cluster that has lost readings gives no backup, and may need this restore all the more.
-      return Set.of();
+      return _ -> Periods.ALL;
     }
+  }
+
+  /** The times that unfinished runs of this very restore have either loaded or left marked. */
+  private Stream<Periods> begunBefore(Service.DatasetInfo dataset) {
+    var same =
+        Pattern.compile(
+            Pattern.quote(choice.startWord())
+                + "([0-9]{1,19})"
+                + Pattern.quote(sourceWords(dataset.name())));
+
+    return dataset.unrestored().bySource().keySet().stream()
+        .map(same::matcher)
+        .filter(Matcher::matches)
+        .map(mark -> Periods.of(dataset.droppedBeforeMillis(), Long.parseLong(mark.group(1))));
+  }
+
+  private String sourceWords(String dataset) {
+    return new TreeMap<>(saved.sourcesOf(dataset))
+        .entrySet().stream()
+            .limit(MOST_SOURCES)
+            .map(one -> "," + one.getKey() + "." + one.getValue())
+            .collect(Collectors.joining());
   }
 
   /** Creates a dataset with its marks. It does nothing until every node has been upgraded. */
   void beginNew(String dataset, Retention retention) {
-    begin(dataset, retention.isForever() ? "" : "&retention=" + retention.millis() + "ms");
+    String quantity = plan.quantities.getOrDefault(dataset, "");
+    begin(
+        dataset,
+        plan.times(dataset, Periods.ALL),
+        (retention.isForever() ? "" : "&retention=" + retention.millis() + "ms")
+            + (quantity.isEmpty()
+                ? ""
+                : "&quantity=" + URLEncoder.encode(quantity, StandardCharsets.UTF_8)));
   }
 
-  private void begin(String dataset, String parameters) {
-    String own =
-        choice.startWord()
-            + new TreeMap<>(saved.sourcesOf(dataset))
-                .entrySet().stream()
-                    .limit(MOST_SOURCES)
-                    .map(one -> "," + one.getKey() + "." + one.getValue())
-                    .collect(Collectors.joining());
-    var all = new LinkedHashMap<>(Map.of(own, plan.times(dataset)));
+  private void begin(String dataset, Periods added, String parameters) {
+    String own = choice.startWord() + choice.times().toMillis() + sourceWords(dataset);
+    var all = new LinkedHashMap<>(Map.of(own, added));
     plan.unrestored
         .getOrDefault(dataset, Unrestored.NONE)
         .bySource()
@@ -133,7 +171,7 @@ final class RestoreMarks {
   void onWhole(Function<String, Periods> times) {
     missing.replaceAll((mark, before) -> {
       // What has left a window such as now-1d since the first run is no longer wanted.
-      boolean startsAlike = mark.source.startsWith(choice.startWord() + ",");
+      boolean startsAlike = mark.source.startsWith(choice.startWord());
       Periods whole =
           times
               .apply(mark.dataset)

@@ -51,6 +51,8 @@ final class RestorePlan {
   /** What the saved datasets themselves had yet to get from a restore. */
   final Map<String, Unrestored> unrestored = new HashMap<>();
 
+  final Map<String, String> quantities = new HashMap<>();
+
   private final boolean merges;
   private final long nowMillis;
 
@@ -68,6 +70,7 @@ final class RestorePlan {
         tags.put(dataset.name(), dataset.tags());
       }
       unrestored.put(dataset.name(), dataset.unrestored());
+      quantities.put(dataset.name(), dataset.quantity());
       var saved = new Retention(dataset.retentionMillis());
       Retention retention =
           existing.getOrDefault(dataset.name(), setsRetention ? saved : Retention.FOREVER);
@@ -110,13 +113,15 @@ final class RestorePlan {
   }
 
   /**
-   * Covers a dataset's readings. It leaves the present out if it can, for the sake of a live feed.
+   * Covers a dataset's readings of some times. It leaves the present out if it can, for the sake of
+   * a live feed.
    */
-  Periods times(String dataset) {
+  Periods times(String dataset, Periods some) {
     return new Periods(
             Objects.requireNonNull(targets.get(dataset)).times.values().stream()
                 .map(hour -> new Periods.Period(hour.getMin(), hour.getMax() + 1))
                 .toList())
+        .within(some)
         .joinedTo(RestoreMarks.MOST_PERIODS, nowMillis);
   }
 

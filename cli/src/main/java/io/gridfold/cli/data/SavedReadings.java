@@ -2,9 +2,9 @@ package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
 import io.gridfold.client.Gridfold;
+import io.gridfold.reading.Periods;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 
 /** What a restore reads: the chosen readings of a single file, or of a repository. */
@@ -21,9 +21,10 @@ interface SavedReadings {
   Map<String, Long> sourcesOf(String dataset);
 
   /**
-   * The chosen datasets that have had these very readings before, so that a merge only mends them.
+   * By dataset, the times that a merge adds to. It only mends those whose readings the dataset has
+   * had before.
    */
-  Set<String> knownTo(String cluster, Service.Catalog catalog) throws IOException;
+  Function<String, Periods> newTo(String cluster, Service.Catalog catalog) throws IOException;
 
   /** Hears which datasets of which cluster are about to be filled. */
   default void onTargets(Gridfold cluster, Map<String, String> ids) {}

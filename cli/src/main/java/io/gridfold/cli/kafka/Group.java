@@ -4,11 +4,14 @@ import io.gridfold.cli.data.Declaration;
 import io.gridfold.cli.data.Target;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,22 +103,26 @@ record Group(String name, String dataset, Optional<String> cluster) {
   }
 
   /**
-   * Offsets from before 0.5.1 name no dataset. If they have got past a record, one that is missing
-   * or has no reading is not theirs. Those of 0.4.0 do not say whether they have.
+   * Offsets from before 0.5.1 name no dataset. If they have got past records, one that lacks those
+   * is not theirs. Those of 0.4.0 do not say whether they have.
    */
-  void requireFilled(Collection<OffsetAndMetadata> committed, BooleanSupplier isEmpty)
+  void requireFilled(
+      Map<TopicPartition, OffsetAndMetadata> committed,
+      Predicate<Map<TopicPartition, Position>> areMissed)
       throws IOException {
-    boolean hasStored =
-        committed.stream()
-            .filter(offset -> offset.offset() > 0)
-            .map(Group::parse)
-            .anyMatch(mark ->
-                mark.group("topic") != null
-                    && mark.group("start") == null
-                    && mark.group("id") == null
-                    && mark.group("missing") == null
-                    && mark.group("owner").equals(owner()));
-    if (hasStored && isEmpty.getAsBoolean()) {
+    var older = new HashMap<TopicPartition, Position>();
+    committed.forEach((partition, offset) -> {
+      Matcher mark = parse(offset);
+      if (offset.offset() > 0
+          && mark.group("topic") != null
+          && mark.group("start") == null
+          && mark.group("id") == null
+          && mark.group("missing") == null
+          && mark.group("owner").equals(owner())) {
+        older.put(partition, position(offset));
+      }
+    });
+    if (!older.isEmpty() && areMissed.test(older)) {
       throw deleted();
     }
   }

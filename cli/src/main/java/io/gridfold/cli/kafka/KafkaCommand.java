@@ -4,9 +4,6 @@ import io.gridfold.cli.data.ClusterOptions;
 import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.cli.data.Target;
 import io.gridfold.cli.data.Uploader;
-import io.gridfold.client.Gridfold;
-import io.gridfold.client.GridfoldException;
-import io.gridfold.client.Query;
 import io.gridfold.input.InputOptions;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
@@ -108,30 +105,12 @@ final class KafkaCommand implements Callable<Integer> {
               properties,
               new Group(name.strip(), dataset, clusterId),
               target,
-              () -> hasNeverHadReadings(target, uploader.cluster()),
+              new EarlierRecords(properties, uploader.cluster(), dataset, target, options),
               sink,
               badRatio)
           .run(topics, exitAtEnd, deadLetters.folder());
     }
     return 0;
-  }
-
-  /** A cluster that cannot say, as to a token that may only write, holds no ingest up. */
-  private boolean hasNeverHadReadings(Target target, Gridfold client) {
-    target.refresh();
-    try {
-      return !target.declaration().exists()
-          || (client
-                  .request("GET", "/v1/datasets", null)
-                  .path("datasets")
-                  .valueStream()
-                  .anyMatch(one ->
-                      one.path("name").asString().equals(dataset)
-                          && one.path("retention_ms").asLong() == 0)
-              && client.aggregate(Query.of(dataset)).windows().getFirst().count() == 0);
-    } catch (GridfoldException _) {
-      return false;
-    }
   }
 
   private Properties properties() throws IOException {

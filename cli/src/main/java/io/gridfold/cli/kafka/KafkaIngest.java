@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
@@ -23,7 +22,7 @@ final class KafkaIngest {
   private final Properties properties;
   private final Group group;
   private final Target target;
-  private final BooleanSupplier isEmpty;
+  private final EarlierRecords earlier;
   private final RecordSink sink;
   private final BadRecordRatio badRatio;
   private final FirstStart firstStart;
@@ -34,10 +33,10 @@ final class KafkaIngest {
       Properties properties,
       Group group,
       Target target,
-      BooleanSupplier isEmpty,
+      EarlierRecords earlier,
       RecordSink sink,
       BadRecordRatio badRatio) {
-    this.isEmpty = isEmpty;
+    this.earlier = earlier;
     this.target = target;
     this.properties = properties;
     this.group = group;
@@ -78,7 +77,8 @@ final class KafkaIngest {
       var committed = new GroupOffsets(brokers, group, notes, target);
       var logs = new Logs(brokers, calls);
       committed.open(firstStart, logs);
-      group.requireFilled(brokers.committed(group.name()).values(), isEmpty);
+      group.requireFilled(
+          brokers.committed(group.name()), older -> earlier.areMissed(older, brokers));
       var compaction = new Compaction(logs, gaps);
       var starts = new Starts(notes, gaps, brokers::mayCompact);
       for (var consumer = first; ; consumer = consumer()) {

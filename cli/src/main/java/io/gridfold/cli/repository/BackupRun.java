@@ -124,7 +124,9 @@ public final class BackupRun {
           "The last backup is not of this cluster's history, so this one is full. The older readings stay.");
     }
     boolean fetchesAll = order.full || !follows;
-    Scrub scrub = scrub(base.objects().toList(), isThere, order);
+    Set<String> due =
+        number == 1 ? Set.of() : Scrub.aboutToLeave(base, before, order.keepMillis, now);
+    Scrub scrub = scrub(base.objects().toList(), isThere, order, due);
     var mending = new Mending(scrub.damage(), notes);
     Set<Fetcher.Place> places =
         fetchesAll
@@ -169,10 +171,11 @@ public final class BackupRun {
     return FinishedPart.join(parts.stream().map(FinishedPart::objects).toList());
   }
 
-  private Scrub scrub(List<HourObject> objects, Predicate<HourObject> isThere, Order order)
+  private Scrub scrub(
+      List<HourObject> objects, Predicate<HourObject> isThere, Order order, Set<String> due)
       throws IOException {
     long bytes = order.full ? Long.MAX_VALUE : Scrub.shareOf(objects);
-    return Scrub.after(base, repository, objects, isThere, bytes);
+    return Scrub.after(base, repository, objects, isThere, bytes, due);
   }
 
   private void sayWhatWasDeleted(List<Series> all, List<Series> kept) {
@@ -214,7 +217,11 @@ public final class BackupRun {
       }
     }
     var damage =
-        scrub(best.values().stream().flatMap(FinishedPart::allObjects).toList(), isThere, order)
+        scrub(
+                best.values().stream().flatMap(FinishedPart::allObjects).toList(),
+                isThere,
+                order,
+                Set.of())
             .damage();
     best.values()
         .removeIf(part -> part.allObjects().anyMatch(one -> damage.containsKey(one.key())));

@@ -42,6 +42,15 @@ final class ClusterState {
     return new Sighting(cluster, moment, idOf(dataset), lastFall(dataset), dataset.horizonMillis());
   }
 
+  /** The earliest moment of a dataset that this cluster can still name. */
+  Sighting firstSight(Service.DatasetInfo dataset) {
+    long cut = catalog.births().getOrDefault(dataset.name(), 0L);
+    long writer = catalog.writerOf(cut);
+    return cut == 0 || writer == 0
+        ? sight(dataset)
+        : new Sighting(cluster, new Moment(cut, writer), idOf(dataset), 0, 0);
+  }
+
   /** Whether it is of this history, which then knows whether the dataset has been deleted. */
   boolean knows(Sighting sighting) {
     return sighting.cluster().equals(cluster) && sighting.at().leadsTo(catalog);

@@ -83,6 +83,7 @@ record FirstFormat(
               old.retentionMillis,
               old.tags,
               "",
+              "",
               old.objects.stream()
                   .map(one ->
                       new HourObject(

@@ -1,6 +1,7 @@
 package io.gridfold.cli.repository;
 
 import io.gridfold.reading.Hours;
+import io.gridfold.reading.Periods;
 import java.time.Instant;
 
 /**
@@ -40,6 +41,11 @@ public record HourObject(
 
   public long keptFromMillis() {
     return Math.max(fromMillis, startMillis());
+  }
+
+  /** Covers the readings that are kept. */
+  public Periods times() {
+    return Periods.of(keptFromMillis(), untilMillis);
   }
 
   boolean isLiving() {

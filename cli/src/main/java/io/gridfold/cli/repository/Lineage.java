@@ -91,7 +91,8 @@ final class Lineage {
       current.put(
           dataset.name(),
           Objects.requireNonNullElseGet(
-                  current.get(dataset.name()), () -> Series.begin(dataset, now))
+                  current.get(dataset.name()),
+                  () -> Series.begin(dataset, state.firstSight(dataset), now))
               .continued(dataset, now, added.getOrDefault(now.id(), List.of())));
     }
     var joining = new HashSet<String>();

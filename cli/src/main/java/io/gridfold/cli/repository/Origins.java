@@ -86,11 +86,10 @@ public final class Origins {
         all.stream()
             .filter(one -> words.subList(NUMBERS, words.size()).contains(one.id()))
             .map(one ->
-                one.within(fromMillis, untilMillis)
-                    .only(object ->
-                        Repository.backupOf(object.key()) <= backup
-                            && (!onlyLiving || object.isLiving())))
+                one.only(object ->
+                    Repository.backupOf(object.key()) <= backup
+                        && (!onlyLiving || object.isLiving())))
             .toList();
-    return Restore.of(target, chosen, false, backup);
+    return Restore.begun(target, chosen, fromMillis, untilMillis, backup);
   }
 }

@@ -3,6 +3,7 @@ package io.gridfold.cli.repository;
 import io.gridfold.api.Service;
 import io.gridfold.cli.repository.Restores.Restore;
 import io.gridfold.reading.Hours;
+import io.gridfold.reading.Periods;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -18,12 +19,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -254,64 +255,88 @@ public final class Repository implements Closeable {
         toBytes(value));
   }
 
-  /** Records that a cluster's datasets of their names are about to get these series' objects. */
-  public void noteRestoreBegun(String cluster, Service.Catalog catalog, List<Series> restored)
+  /**
+   * Records that a cluster's datasets of their names are about to get these times of some series.
+   */
+  public void noteRestoreBegun(
+      String cluster,
+      Service.Catalog catalog,
+      List<Series> restored,
+      long fromMillis,
+      long untilMillis)
       throws IOException {
-    note(cluster, catalog, restored, false);
+    var state = new ClusterState(cluster, catalog);
+    int newest = newestBackup();
+    note(
+        state,
+        restored,
+        (dataset, some) ->
+            Restore.begun(state.sight(dataset), some, fromMillis, untilMillis, newest));
   }
 
   /** Records that they have acknowledged every reading of these objects. */
   public void noteRestore(String cluster, Service.Catalog catalog, List<Series> restored)
       throws IOException {
-    note(cluster, catalog, restored, true);
+    var state = new ClusterState(cluster, catalog);
+    int newest = newestBackup();
+    note(
+        state,
+        restored,
+        (dataset, some) -> {
+          // A write is acknowledged even if its readings are too old to be stored.
+          long leastMillis = ClusterState.droppedBefore(dataset, 0);
+          return Restore.of(
+              state.sight(dataset),
+              some.stream().map(one -> one.within(leastMillis, Long.MAX_VALUE)).toList(),
+              true,
+              newest);
+        });
   }
 
-  private void note(String cluster, Service.Catalog catalog, List<Series> restored, boolean loaded)
+  private void note(
+      ClusterState state,
+      List<Series> restored,
+      BiFunction<Service.DatasetInfo, List<Series>, Restore> noted)
       throws IOException {
-    var state = new ClusterState(cluster, catalog);
     var restores = new ArrayList<Restore>();
     var ids = new TreeMap<String, String>();
-    int newest = newestBackup();
     restored.stream()
         .collect(Collectors.groupingBy(Series::name))
         .forEach((name, some) -> {
           if (state.named(name) instanceof Service.DatasetInfo dataset) {
             ids.put(name, String.valueOf(state.idOf(dataset)));
-            // A write is acknowledged even if its readings are too old to be stored.
-            long leastMillis = loaded ? ClusterState.droppedBefore(dataset, 0) : 0;
-            restores.add(
-                Restore.of(
-                    state.sight(dataset),
-                    some.stream().map(one -> one.within(leastMillis, Long.MAX_VALUE)).toList(),
-                    loaded,
-                    newest));
+            restores.add(noted.apply(dataset, some));
           }
         });
     // A backup by release 0.5.0 reads "at" and "ids", and a later one only "all".
     store.putIfAbsent(
-        RESTORES + "/" + cluster + "/" + randomName() + JSON_END,
+        RESTORES + "/" + state.cluster + "/" + randomName() + JSON_END,
         toBytes(Map.of("all", restores, "at", state.moment, "ids", ids)));
   }
 
-  /** Those of some series with objects that a cluster's datasets have never had or asked for. */
-  public List<Series> newTo(String cluster, Service.Catalog catalog, List<Series> some)
+  /**
+   * By name, the times of some series that a cluster's datasets would keep, and have neither had
+   * nor asked for.
+   */
+  public Map<String, Periods> newTo(String cluster, Service.Catalog catalog, List<Series> some)
       throws IOException {
     var state = new ClusterState(cluster, catalog);
     Restores living = restores(state, some, _ -> {}).living(state);
-    return some.stream()
-        .filter(one ->
-            state.find(one.source()) == null
-                && one.objects().stream()
-                    .anyMatch(object ->
-                        living
-                            .asked(object)
-                            .filter(target ->
-                                target.horizonMillis()
-                                    <= Math.max(
-                                        object.keptFromMillis(),
-                                        Objects.requireNonNull(state.find(target)).horizonMillis()))
-                            .isEmpty()))
-        .toList();
+    var times = new TreeMap<String, Periods>();
+    for (Series series : some) {
+      if (state.find(series.source()) == null
+          && state.named(series.name()) instanceof Service.DatasetInfo dataset) {
+        var unasked =
+            new Periods(
+                series.objects().stream()
+                    .flatMap(object ->
+                        object.times().minus(living.askedTimes(object, dataset)).list().stream())
+                    .toList());
+        times.merge(
+            series.name(), unasked.minus(Periods.of(0, dataset.horizonMillis())), Periods::plus);
+      }
+    }
+    return times;
   }
 
   /** The restores of some series that are part of a cluster's history. */

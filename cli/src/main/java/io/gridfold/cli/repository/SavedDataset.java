@@ -105,7 +105,8 @@ public final class SavedDataset {
         tags,
         Map.of(),
         Unrestored.parse(newest.unrestored()),
-        0);
+        0,
+        newest.quantity());
   }
 
   public List<Item> items() {

@@ -1,10 +1,15 @@
 package io.gridfold.cli.repository;
 
+import io.gridfold.api.Service;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -25,13 +30,39 @@ record Scrub(Map<String, DamagedObjectException> damage, String checkedUpTo) {
         LEAST_BYTES, objects.stream().mapToLong(HourObject::bytes).sum() / BACKUPS_A_ROUND);
   }
 
-  /** Also looks for all objects in the listing, and reads those that the last found damaged. */
+  /**
+   * The keys of the objects that a keep outlasts, and whose readings the cluster drops within two
+   * more gaps like the one since the last backup. After that nothing can mend them.
+   */
+  static Set<String> aboutToLeave(Manifest last, ClusterState state, long keepMillis, Instant now) {
+    long aheadMillis = 2 * Duration.between(Instant.parse(last.madeAt()), now).toMillis();
+    var keys = new HashSet<String>();
+    for (Series series : last.series()) {
+      if (state.named(series.name()) instanceof Service.DatasetInfo dataset
+          && dataset.retentionMillis() > 0
+          && dataset.retentionMillis() < keepMillis) {
+        for (HourObject object : series.objects()) {
+          long leftMillis = object.keptFromMillis() - dataset.horizonMillis();
+          if (object.isLiving() && leftMillis >= 0 && leftMillis <= aheadMillis) {
+            keys.add(object.key());
+          }
+        }
+      }
+    }
+    return keys;
+  }
+
+  /**
+   * Also looks for all objects in the listing, and reads those that are due or that the last found
+   * damaged.
+   */
   static Scrub after(
       Manifest last,
       Repository repository,
       List<HourObject> objects,
       Predicate<HourObject> isThere,
-      long bytes)
+      long bytes,
+      Set<String> due)
       throws IOException {
     var damage = new TreeMap<String, DamagedObjectException>();
     var chosen = new ArrayList<HourObject>();
@@ -47,7 +78,7 @@ record Scrub(Map<String, DamagedObjectException> damage, String checkedUpTo) {
         chosen.add(object);
         leftBytes -= object.bytes();
         upTo = turnOf(object);
-      } else if (last.damaged().contains(object.key())) {
+      } else if (due.contains(object.key()) || last.damaged().contains(object.key())) {
         chosen.add(object);
       }
     }

@@ -13,13 +13,15 @@ import java.util.stream.Stream;
  *
  * @param id the same in every manifest
  * @param family the same for series that may have copies of one another's readings
- * @param first the dataset at its first backup, which older folders may still know
+ * @param first the dataset as it was made, or else at its first backup, which older folders may
+ *     still know
  * @param source the dataset, at the cut up to which the objects have its readings
  * @param kin the other datasets that may have had some of its readings
  * @param deleted whether a plain restore leaves all of it out
  * @param tags what the rows' codes mean, as {@link io.gridfold.reading.Tags#text} gives it
  * @param unrestored what its source had yet to get from a restore, as {@link
  *     io.gridfold.reading.Unrestored#text} gives it
+ * @param quantity its source's, as {@link Service.DatasetInfo} has it
  */
 public record Series(
     String id,
@@ -32,19 +34,21 @@ public record Series(
     long retentionMillis,
     String tags,
     String unrestored,
+    String quantity,
     List<HourObject> objects) {
-  static Series begin(Service.DatasetInfo dataset, Sighting source) {
+  static Series begin(Service.DatasetInfo dataset, Sighting first, Sighting source) {
     String id = idFrom(Repository.randomName());
     return new Series(
         id,
         dataset.name(),
         id,
-        source,
+        first,
         source,
         List.of(),
         false,
         dataset.retentionMillis(),
         dataset.tags().text(),
+        "",
         "",
         List.of());
   }
@@ -67,6 +71,7 @@ public record Series(
         dataset.retentionMillis(),
         dataset.tags().text(),
         dataset.unrestored().text(),
+        dataset.quantity(),
         Stream.concat(objects.stream(), added.stream()).toList());
   }
 
@@ -76,7 +81,18 @@ public record Series(
 
   private Series with(boolean isDeleted, List<HourObject> others) {
     return new Series(
-        id, name, family, first, source, kin, isDeleted, retentionMillis, tags, unrestored, others);
+        id,
+        name,
+        family,
+        first,
+        source,
+        kin,
+        isDeleted,
+        retentionMillis,
+        tags,
+        unrestored,
+        quantity,
+        others);
   }
 
   Series related(String newFamily, List<Sighting> newKin) {
@@ -91,6 +107,7 @@ public record Series(
         retentionMillis,
         tags,
         unrestored,
+        quantity,
         objects);
   }
 

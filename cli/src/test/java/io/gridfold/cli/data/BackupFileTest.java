@@ -67,7 +67,7 @@ class BackupFileTest {
   private static byte[] stream(long cut, long lostAt) {
     var dataset =
         new Service.DatasetInfo(
-            "speed", 0, 0, Tags.parse("class:car"), Map.of(), Unrestored.NONE, lostAt);
+            "speed", 0, 0, Tags.parse("class:car"), Map.of(), Unrestored.NONE, lostAt, "");
     var writer =
         new BackupWriter(
             new Service.Catalog(cut, List.of(dataset), Map.of("speed", 1), Map.of(1L, 7L)));

@@ -1,15 +1,19 @@
 package io.gridfold.cli.data;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
+import io.gridfold.client.GridfoldException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -136,6 +140,59 @@ class UnfinishedRestoreIT {
               .status());
       assertRefuses(next, "speed");
     }
+  }
+
+  @Test
+  void aResumedRestoreClosesNothingAgainAndHoldsUpNoImport() throws Exception {
+    var client = io.gridfold.client.Gridfold.at(List.of(cluster.url(0))).build();
+    client.request("PUT", "/v1/datasets/speed/tags", "{\"heading\": \"angle\"}");
+    Gridfold.run("backup", "--to", repository, "--url", cluster.urls()).succeeded();
+    Object[] restore = {"restore", repository, "--as=back", "--merge", "--url", cluster.urls()};
+    Files.delete(secondObject());
+    assertEquals(1, Gridfold.run(restore).status());
+    Files.move(repository.resolve("readings"), dir.resolve("away"));
+    assertEquals(1, Gridfold.run(restore).status());
+    assertRefuses(cluster, "back");
+    assertEquals(
+        1,
+        cluster
+            .json(0, "/v1/datasets/back/aggregate?from=2020-01-03T00:00:00Z")
+            .at("/windows/0/count")
+            .asInt());
+
+    Path file =
+        Files.writeString(
+            dir.resolve("own.csv"),
+            "sensor,time,lat,lon,value,heading\nz,2020-01-02T00:00:00.000Z,48.5,11.4,1,5\n");
+    Gridfold.run("import", "--dataset=plain", file, "--url", cluster.urls()).succeeded();
+    assertEquals(1, cluster.totals(0, "plain").get("count").asInt());
+  }
+
+  @Test
+  void aRestoredDatasetHasItsQuantity() throws Exception {
+    writeLine("fleet", "cars");
+    Path file = dir.resolve("all.backup");
+    Gridfold.run("backup", file, "--url", cluster.urls()).succeeded();
+    Gridfold.run("backup", "--to", repository, "--url", cluster.urls()).succeeded();
+    Gridfold.run("delete", "fleet", "--yes", "--url", cluster.urls()).succeeded();
+    Gridfold.run("restore", repository, "--dataset=fleet", "--url", cluster.urls()).succeeded();
+    Gridfold.run("restore", file, "--dataset=fleet", "--as=copy", "--url", cluster.urls())
+        .succeeded();
+    for (String name : List.of("fleet", "copy")) {
+      assertEquals(
+          400, assertThrows(GridfoldException.class, () -> writeLine(name, "coolant")).status());
+      writeLine(name, "cars");
+    }
+    writeLine("copy", "copy");
+  }
+
+  private void writeLine(String dataset, String measurement) {
+    String line = measurement + ",sensor=a lat=1,lon=2,value=3 1600000000000000000";
+    var _ =
+        io.gridfold.client.Gridfold.at(List.of(cluster.url(0)))
+            .build()
+            .write(
+                dataset, "text/x-line-protocol", line.getBytes(StandardCharsets.UTF_8), Map.of());
   }
 
   @Test

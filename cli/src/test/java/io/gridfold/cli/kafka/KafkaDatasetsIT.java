@@ -149,12 +149,22 @@ class KafkaDatasetsIT extends KafkaFixture {
     assertFails("has been deleted", toEnd(live, "older"));
   }
 
-  /** Expected to fail, so it counts as skipped. It fails once the promise holds. */
   @Test
   void norIfTheNewOneHasOtherReadings() throws Exception {
-    olderGroupOfDeleted("refilled");
+    olderGroupOfDeleted("refilled")
+        .client()
+        .request("PUT", "/v1/datasets/refilled?retention=15000d", null);
     live.write(0, "refilled", Samples.csv(0, 1));
-    Result result = toEnd(live, "refilled");
+    assertFails("has been deleted", toEnd(live, "refilled"));
+  }
+
+  /** Expected to fail, so it counts as skipped. It fails once the promise holds. */
+  @Test
+  void norIfKafkaHasDeletedTheirRecords() throws Exception {
+    olderGroupOfDeleted("trimmed");
+    live.write(0, "trimmed", Samples.csv(0, 1));
+    deleteBefore("trimmed", 1);
+    Result result = toEnd(live, "trimmed");
     assertThrows(
         AssertionError.class,
         () -> assertFails("has been deleted", result),
@@ -162,9 +172,29 @@ class KafkaDatasetsIT extends KafkaFixture {
     abort("A known issue: the group is not refused. " + result.succeeded());
   }
 
+  @Test
+  void anOlderGroupGoesOnIfItsReadingsAreThereOrHaveExpired() throws Exception {
+    topicOfTrucks("lasting");
+    toEnd(live, "lasting").succeeded();
+    makeOlder("lasting");
+    toEnd(live, "lasting", "--constant=7").succeeded();
+    for (String age : List.of("1d", "15000d")) {
+      Gridfold.run("retention", "lasting", age, "--yes", "--url", live.urls()).succeeded();
+    }
+    makeOlder("lasting");
+    toEnd(live, "lasting").succeeded();
+  }
+
   private Trucks olderGroupOfDeleted(String name) throws Exception {
     var trucks = topicOfTrucks(name);
     toEnd(live, name).succeeded();
+    makeOlder(name);
+    trucks.delete(name);
+    send(name, 100, 105);
+    return trucks;
+  }
+
+  private void makeOlder(String name) throws Exception {
     var offsets =
         new HashMap<>(
             admin.listConsumerGroupOffsets(group(name)).partitionsToOffsetAndMetadata().get());
@@ -172,9 +202,6 @@ class KafkaDatasetsIT extends KafkaFixture {
         new OffsetAndMetadata(
             at.offset(), at.leaderEpoch(), at.metadata().replaceFirst("id \\d+ of ", "")));
     admin.alterConsumerGroupOffsets(group(name), offsets).all().get();
-    trucks.delete(name);
-    send(name, 100, 105);
-    return trucks;
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.repository.MadeUpCluster.Reading;
+import io.gridfold.reading.Hours;
+import io.gridfold.reading.Periods;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
@@ -231,7 +233,8 @@ class ArchiveTest extends BackupRig {
     cluster = new MadeUpCluster();
     cluster.store(recent, 0);
     if (restored) {
-      new Repository(store).noteRestoreBegun(cluster.id, cluster.catalog(), newest().series());
+      new Repository(store)
+          .noteRestoreBegun(cluster.id, cluster.catalog(), newest().series(), 0, Long.MAX_VALUE);
     } else {
       backUp(0);
     }
@@ -469,9 +472,14 @@ class ArchiveTest extends BackupRig {
     cluster = new MadeUpCluster();
     restore("speed", true);
     List<Series> saved = newest().series();
-    assertEquals(List.of(), new Repository(store).newTo(cluster.id, cluster.catalog(), saved));
+    assertEquals(
+        Map.of("speed", Periods.NONE),
+        new Repository(store).newTo(cluster.id, cluster.catalog(), saved));
     cluster.retain("speed", 0);
-    assertEquals(saved, new Repository(store).newTo(cluster.id, cluster.catalog(), saved));
+    var tooOld =
+        Periods.of(Hours.hourOf(old.timeMillis()) * Hours.HOUR_MILLIS, old.timeMillis() + 1);
+    assertEquals(
+        Map.of("speed", tooOld), new Repository(store).newTo(cluster.id, cluster.catalog(), saved));
   }
 
   @Test
@@ -512,6 +520,37 @@ class ArchiveTest extends BackupRig {
     backUp(400);
     assertEquals(Set.of(recent), kept());
     assertTrue(notes.stream().anyMatch(note -> note.endsWith("Its copy is used.")));
+  }
+
+  @Test
+  void aDeletionOnFoldersFromBeforeTheFirstBackupCounts() throws IOException {
+    cluster.write("speed", 1);
+    MadeUpCluster older = cluster.copy();
+    recent = cluster.write("noise", 1);
+    backUp(0);
+    cluster = older;
+    cluster.delete("speed");
+    // This one has the name and the id of the saved one, and is another.
+    cluster.write("noise", 1);
+    cluster.delete("noise");
+    backUp(0);
+    assertEquals(Set.of(recent), restorable().keySet());
+  }
+
+  @Test
+  void aMergeAddsOnlyTheTimesThatNoRestoreHasAskedFor() throws IOException {
+    old = cluster.write("speed", 2);
+    cluster.write("speed", 1);
+    backUp(0);
+    long fromMillis = old.timeMillis() - 60_000;
+    var unasked = Periods.of(Hours.hourOf(fromMillis) * Hours.HOUR_MILLIS, fromMillis);
+    for (boolean mayWrite : List.of(true, false)) {
+      cluster = new MadeUpCluster();
+      restore(newest(), living(newest()), fromMillis, mayWrite, false);
+      assertEquals(
+          Map.of("speed", unasked),
+          new Repository(store).newTo(cluster.id, cluster.catalog(), living(newest())));
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.gridfold.ledger.Dataset;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -72,13 +73,30 @@ class BackupFaultsTest extends BackupRig {
     for (int night = 0; night < 10; night++) {
       var last = new Manifest(2, 1, "", 0, 0, "", 0, List.of(), upTo, Set.of());
       Scrub scrub =
-          Scrub.after(last, new Repository(store), newest().objects().toList(), _ -> true, 1);
+          Scrub.after(
+              last, new Repository(store), newest().objects().toList(), _ -> true, 1, Set.of());
       assertEquals(1, scrub.damage().size());
       found.addAll(scrub.damage().keySet());
       upTo = scrub.checkedUpTo();
     }
     assertEquals(store.keys(".rows"), found.stream().limit(5).sorted().toList());
     assertEquals(found.subList(0, 5), found.subList(5, 10));
+  }
+
+  @Test
+  void anObjectIsReadOutOfTurnJustBeforeTheClusterDropsItsReadings() throws IOException {
+    IntStream.of(31, 29, 20).forEach(day -> cluster.write("speed", day));
+    backUp(400);
+    cluster.retain("speed", 30);
+    store.keys(".rows").forEach(store::flip);
+    Manifest last = newest();
+    var state = new ClusterState(cluster.id, cluster.catalog());
+    Instant tomorrow = Instant.parse(last.madeAt()).plusMillis(MadeUpCluster.DAY);
+    Set<String> due = Scrub.aboutToLeave(last, state, last.keepMillis(), tomorrow);
+    Scrub scrub =
+        Scrub.after(last, new Repository(store), last.objects().toList(), _ -> true, 0, due);
+    assertEquals(Set.of(store.keys(".rows").get(1)), scrub.damage().keySet());
+    assertEquals(Set.of(), Scrub.aboutToLeave(last, state, 0, tomorrow));
   }
 
   /** Expected to fail, so it counts as skipped. Each small object stands for one of 1 GiB. */
@@ -92,7 +110,9 @@ class BackupFaultsTest extends BackupRig {
     int scale = (int) ((1L << 30) / objects.getFirst().bytes());
     long share = Scrub.shareOf(Collections.nCopies(5 * scale, objects.getFirst())) / scale;
     int found =
-        Scrub.after(newest(), new Repository(store), objects, _ -> true, share).damage().size();
+        Scrub.after(newest(), new Repository(store), objects, _ -> true, share, Set.of())
+            .damage()
+            .size();
     var broken =
         assertThrows(AssertionError.class, () -> assertEquals(5, found), "the known issue is gone");
     abort("A known issue: " + broken.getMessage());

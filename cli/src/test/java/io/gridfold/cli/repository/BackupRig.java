@@ -104,7 +104,8 @@ class BackupRig implements BackupRun.Operator {
     List<Series> noted =
         chosen.stream().map(one -> one.within(fromMillis, Long.MAX_VALUE)).toList();
     if (mayWrite) {
-      new Repository(store).noteRestoreBegun(cluster.id, cluster.catalog(), noted);
+      new Repository(store)
+          .noteRestoreBegun(cluster.id, cluster.catalog(), chosen, fromMillis, Long.MAX_VALUE);
     } else {
 
       cluster.origins.addAll(

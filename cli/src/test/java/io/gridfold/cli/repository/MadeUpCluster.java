@@ -45,6 +45,7 @@ final class MadeUpCluster {
     int id;
     long retentionMillis;
     long lostAt;
+    long bornAt;
     Tags tags = Tags.NONE;
 
     long horizonMillis() {
@@ -60,6 +61,7 @@ final class MadeUpCluster {
       copy.retentionMillis = retentionMillis;
       copy.tags = tags;
       copy.lostAt = lostAt;
+      copy.bornAt = bornAt;
       return copy;
     }
   }
@@ -68,6 +70,7 @@ final class MadeUpCluster {
   private final Map<String, Data> datasets = new TreeMap<>();
   private final Map<Long, Long> writers = new HashMap<>();
   final List<String> origins = new ArrayList<>();
+  boolean keepsBirths = true;
   private long cut;
   private int lastId;
 
@@ -109,7 +112,10 @@ final class MadeUpCluster {
   private Data change(String name) {
     cut++;
     Data data = datasets.computeIfAbsent(name, _ -> new Data());
-    data.id = data.id == 0 ? ++lastId : data.id;
+    if (data.id == 0) {
+      data.id = ++lastId;
+      data.bornAt = keepsBirths ? cut : 0;
+    }
     return data;
   }
 
@@ -204,6 +210,7 @@ final class MadeUpCluster {
   Service.Catalog catalog() {
     var infos = new ArrayList<Service.DatasetInfo>();
     var ids = new HashMap<String, Integer>();
+    var births = new HashMap<String, Long>();
     datasets.forEach((name, data) -> {
       infos.add(
           new Service.DatasetInfo(
@@ -213,10 +220,12 @@ final class MadeUpCluster {
               data.tags,
               data.fallen,
               Unrestored.NONE,
-              data.lostAt));
+              data.lostAt,
+              ""));
+      births.put(name, data.bornAt);
       ids.put(name, data.id);
     });
-    return new Service.Catalog(cut, infos, ids, writers, origins);
+    return new Service.Catalog(cut, infos, ids, writers, origins, births);
   }
 
   /** Answers {@code /v1/backup}. It holds no cut but the newest. */

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 /** These are expected to fail, so they count as skipped. */
 class OpenBackupBugsTest extends BackupRig {
   @Test
-  void aDeletionOnFoldersFromBeforeTheFirstBackupCounts() throws IOException {
+  void aDeletionOnEarlyFoldersCountsForADatasetOfAnEarlierRelease() throws IOException {
+    cluster.keepsBirths = false;
     cluster.write("speed", 1);
     MadeUpCluster older = cluster.copy();
     cluster.write("noise", 1);
