@@ -81,7 +81,8 @@ public final class Salvage {
 
   /**
    * The datasets as the best-informed folder last knew them, and any that it did not know, with the
-   * highest cut that any folder shows. Of two forks' retentions, the longer counts.
+   * highest cut that any folder shows. Of two forks' retentions, the longer counts, and the
+   * unfinished restores of both stay marked.
    */
   public Service.Catalog catalog() {
     var datasets = new LinkedHashMap<String, DatasetInfo>();
@@ -89,18 +90,22 @@ public final class Salvage {
     for (ForkSalvage fork : forks) {
       Service.Catalog part = fork.catalog();
       cut = Math.max(cut, part.cut());
-      part.datasets().forEach(dataset -> datasets.merge(dataset.name(), dataset, Salvage::longer));
+      part.datasets().forEach(dataset -> datasets.merge(dataset.name(), dataset, Salvage::joined));
     }
     return new Service.Catalog(cut, List.copyOf(datasets.values()));
   }
 
-  private static DatasetInfo longer(DatasetInfo one, DatasetInfo other) {
+  /** Fallen horizons and losses are numbered within one fork, and so are left out. */
+  private static DatasetInfo joined(DatasetInfo one, DatasetInfo other) {
     boolean forever = one.retentionMillis() == 0 || other.retentionMillis() == 0;
     return new DatasetInfo(
         one.name(),
         forever ? 0 : Math.max(one.retentionMillis(), other.retentionMillis()),
         Math.min(one.horizonMillis(), other.horizonMillis()),
-        joined(one.tags(), other.tags()));
+        joined(one.tags(), other.tags()),
+        Map.of(),
+        one.unrestored().plus(other.unrestored()),
+        0);
   }
 
   /** Forks may have declared tags that do not go together, and then the first one's stay. */

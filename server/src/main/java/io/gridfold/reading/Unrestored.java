@@ -46,8 +46,12 @@ public record Unrestored(Map<String, Periods> bySource) {
   }
 
   public Unrestored plus(String source, Periods times) {
+    return plus(new Unrestored(Map.of(source, times)));
+  }
+
+  public Unrestored plus(Unrestored other) {
     var more = new TreeMap<>(bySource);
-    more.merge(source, times, Periods::plus);
+    other.bySource.forEach((source, times) -> more.merge(source, times, Periods::plus));
     return new Unrestored(more);
   }
 

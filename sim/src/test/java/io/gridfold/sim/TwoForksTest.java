@@ -8,9 +8,14 @@ import static io.gridfold.sim.ForkScene.putBack;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.RestoreStep;
 import io.gridfold.control.ControlMessage.Heartbeats;
 import io.gridfold.ledger.LedgerMessage.TellCut;
 import io.gridfold.ledger.LedgerMessage.TimedCut;
+import io.gridfold.node.Salvage;
+import io.gridfold.reading.Periods;
+import io.gridfold.reading.Tags;
+import io.gridfold.runtime.FileDisk;
 import io.gridfold.sim.client.Client;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
@@ -321,6 +326,35 @@ final class TwoForksTest {
             : Map.of("d", scene.due),
         ForkScene.salvage(folders, losses));
     assertTrue(losses.getLast().contains("different forks"), losses::toString);
+  }
+
+  /** Each fork has half of another restore, so the joined dataset lacks readings of both. */
+  @Test
+  void aSalvageKeepsTheUnfinishedRestoresOfBothForks(@TempDir Path dir) throws IOException {
+    begin(3);
+    writeTheLiveFork(true);
+    beginRestore("a", Periods.of(100, 200));
+    Member kept = scene.voters.getLast();
+    scene.stop(kept);
+    var live = new FileDisk(ForkScene.save(kept, dir));
+    scene.cluster.release(kept);
+    writeTheSecondFork(100);
+    beginRestore("b", Periods.of(300, 400));
+    scene.stop(founder);
+    var second = new FileDisk(ForkScene.save(founder, dir));
+    assertEquals(
+        List.of("a=100-200;b=300-400"),
+        new Salvage(Map.of("live", live, "second", second), Map.of())
+            .catalog().datasets().stream()
+                .filter(dataset -> dataset.name().equals("d"))
+                .map(dataset -> dataset.unrestored().text())
+                .toList());
+  }
+
+  private void beginRestore(String source, Periods times) {
+    var step = RestoreStep.beginning(Tags.NONE, source, times, 0);
+    scene.insist(founder, service -> service.restore("d", step, 0));
+    scene.world.runFor(2 * SECONDS);
   }
 
   private void begin(int nodes) {
