@@ -18,8 +18,19 @@ tests:
     input_series:
       - { series: 'up{job="gridfold",instance="a"}', values: 1x9 }
       - { series: 'gridfold_ready{job="gridfold",instance="a"}', values: 1x4 0+0x4 }
+      - { series: 'gridfold_serving{job="gridfold",instance="a"}', values: 1x4 0+0x4 }
     promql_expr_test:
       - { expr: *critical, eval_time: 7m, exp_samples: *unavailable }
+
+  - name: a restarted pair serves while it checks its files
+    interval: 1m
+    input_series:
+      - { series: 'gridfold_ready{job="gridfold",instance="a"}', values: 1x4 0+0x4 }
+      - { series: 'gridfold_ready{job="gridfold",instance="b"}', values: 1x4 0+0x4 }
+      - { series: 'gridfold_serving{job="gridfold",instance="a"}', values: 1x9 }
+      - { series: 'gridfold_serving{job="gridfold",instance="b"}', values: 1x9 }
+    promql_expr_test:
+      - { expr: *critical, eval_time: 7m, exp_samples: [] }
 
   - name: service discovery drops every node
     interval: 1m

@@ -18,9 +18,10 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is catching up, or is cut off from the ledger. See its log."
+          summary: "{{ $labels.instance }} is catching up, checking its files, or cut off from the ledger. See its log."
       - alert: GridfoldClusterUnavailable
-        expr: absent(gridfold_ready{job="gridfold"} == 1)
+        # Nodes of 0.5.0 have only the second metric.
+        expr: absent(gridfold_serving{job="gridfold"} == 1 or gridfold_ready{job="gridfold"} == 1)
         for: 30s
         labels: { severity: critical }
         annotations:

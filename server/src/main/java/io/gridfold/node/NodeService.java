@@ -87,6 +87,9 @@ final class NodeService implements Service {
     }
     LongConsumer readyGauge =
         env.meters().gauge("gridfold_ready", "1 if the node has caught up and reaches a majority.");
+    LongConsumer servingGauge =
+        env.meters()
+            .gauge("gridfold_serving", "1 if the node serves, even if it is not yet ready.");
     env.loop()
         .every(
             READY_CHECK_NANOS,
@@ -115,6 +118,7 @@ final class NodeService implements Service {
                 started.onReady();
               }
               readyGauge.accept(ready ? 1 : 0);
+              servingGauge.accept(warm ? 1 : 0);
             });
   }
 

@@ -129,6 +129,8 @@ final class PairTest {
       scene.export(node);
     }
     assertTrue(scene.world.nowNanos() <= dueNanos, "one serves late");
+    assertEquals(0, scene.world.meters().last("gridfold_ready"));
+    assertEquals(1, scene.world.meters().last("gridfold_serving"));
     health.await(() -> health.warns("still checking their files"), "the status does not say so");
     for (int i = 0; !leader.isReady() || !other.isReady(); i++) {
       assertTrue(leader.serves() && other.serves(), "one declines requests");
