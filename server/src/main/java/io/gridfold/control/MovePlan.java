@@ -29,8 +29,9 @@ final class MovePlan {
   final int bestSpread;
 
   /** The spread that tiles can have once the nodes that stay are all up and have room. */
-  final int lastingSpread;
+  private final int lastingSpread;
 
+  private final List<NodeId> nodes;
   private final int mostMachines;
   private final Map<NodeId, Integer> incoming = new HashMap<>();
 
@@ -40,7 +41,8 @@ final class MovePlan {
     copies = Placement.copies(draft.map);
     var fit = draft.map.nodes().stream().filter(placement::isFit).map(NodeInfo::id).toList();
     bestSpread = placement.spread(fit);
-    lastingSpread = placement.spread(draft.map.nodes().stream().map(NodeInfo::id).toList());
+    nodes = draft.map.nodes().stream().map(NodeInfo::id).toList();
+    lastingSpread = placement.spread(nodes);
     mostMachines = Math.min(placement.machines(fit), Placement.COPIES);
     draft
         .map
@@ -77,6 +79,23 @@ final class MovePlan {
                 < Math.min(mostMachines, placement.machines(beside) + 1)
         ? null
         : node;
+  }
+
+  /**
+   * Whether a node that stays would spread these replicas further, even if it is away just now. One
+   * that has no room for the tile counts for its machine, but not for its zone.
+   */
+  boolean couldSpreadFurther(Tile tile, List<NodeId> replicas) {
+    int spread = placement.spread(replicas);
+    if (spread >= lastingSpread) {
+      return false;
+    }
+    Predicate<NodeId> canHold =
+        node ->
+            tile.isHeldBy(node)
+                || placement.hasRoomFor(node, tile, Placement.RESERVES_AFTER_REPAIR);
+    return placement.machines(replicas) < Math.min(placement.machines(nodes), Placement.COPIES)
+        || spread < placement.spread(nodes.stream().filter(canHold).toList());
   }
 
   private boolean hasTurn(NodeId node) {

@@ -291,11 +291,11 @@ final class Replicas implements Policy {
                 .thenComparingDouble(node -> plan.placement.load(node, measure)));
     List<NodeId> rest = without(tile.replicas(), worst);
     List<NodeId> serving = rest.stream().filter(node -> heartbeats.serves(node, tile)).toList();
-    // A draining node waits for the node that should follow it, if that is away or full just now.
+    // A draining node waits for the node that should follow it.
     boolean thins =
         plan.placement.info(worst).draining()
             && heartbeats.holds(worst, tile)
-            && plan.placement.spread(rest) < plan.lastingSpread;
+            && plan.couldSpreadFurther(tile, rest);
     if (serving.size() >= plan.copies
         && plan.draft.map.isSpread(serving)
         && !thins

@@ -86,6 +86,32 @@ class TwoFullDisksTest {
     scene.finish();
   }
 
+  /** Its tile is no longer written, so only the drain moves it. */
+  @ParameterizedTest
+  @ValueSource(longs = {RESERVE_BYTES / 2, RESERVE_BYTES + 20_000})
+  void aDrainEndsThoughTheRestOfItsZoneHasNoRoom(long matesFreeBytes) {
+    scene = new Scene(Rig.start(new World(1), SETTINGS, 3, 3, machine -> zoneOf("abcab", machine)));
+    Member leaver = scene.nodes().getFirst();
+    Member gateway = scene.nodes().getLast();
+    scene.write(gateway, scene.newReadings(2_000));
+    scene.awaitTrim();
+    Member mate = scene.rig.cluster().join("m3", List.of(gateway.host().id()));
+    keepAt(mate.host(), matesFreeBytes);
+    scene.rig.cluster().join("m4", List.of(gateway.host().id()));
+    scene.world.runFor(10 * SECONDS);
+    leaver.host().disk().fill(RESERVE_BYTES / 2);
+    scene.rig.insist("a drain", outcome -> scene.rig.client().drain(gateway, leaver, outcome));
+    scene.rig.health().await(() -> scene.rig.health().shows(leaver, "drained"), "the drain waits");
+    assertEquals(3, scene.status().tiles().getFirst().healthy().size());
+    assertFalse(scene.replicas().contains(mate));
+    assertTrue(scene.rig.health().warns("share a zone"));
+
+    Member added = scene.rig.cluster().join(leaver.machine(), List.of(gateway.host().id()));
+    scene.rig.health().await(() -> scene.replicas().contains(added), "the zone gets no copy");
+    scene.export(gateway);
+    assertTrue(scene.rig.history().check().exact() > 0);
+  }
+
   @Test
   void besideAFullZoneNoWriteIsAcknowledgedWithinOne() {
     scene = new Scene(Rig.start(new World(1), SETTINGS, 4, 4, machine -> zoneOf("abcc", machine)));
@@ -232,15 +258,14 @@ class TwoFullDisksTest {
     Member gateway = scene.rig.health().inLedger("leader").getFirst();
     scene.write(gateway, scene.newReadings(20));
     assertEquals(2, scene.rig.health().inLedger("member").size());
-    scene.rig.health().inLedger("member").forEach(node -> keepFull(node.host()));
+    scene.rig.health().inLedger("member").forEach(node -> keepAt(node.host(), 0));
     scene.feed(gateway, 5 * SECONDS);
     return gateway;
   }
 
-  private void keepFull(Host host) {
-
-    host.disk().fill(0);
-    scene.world.after(MILLIS, () -> keepFull(host));
+  private void keepAt(Host host, long freeBytes) {
+    host.disk().fill(freeBytes);
+    scene.world.after(MILLIS, () -> keepAt(host, freeBytes));
   }
 
   @Test
