@@ -107,6 +107,9 @@ class StoredFormatTest {
     switch (type) {
       case ParameterizedType list when list.getRawType() == List.class ->
           describe(path + "[]", list.getActualTypeArguments()[0], lines);
+      case ParameterizedType map
+          when map.getRawType() == Map.class && map.getActualTypeArguments()[0] == String.class ->
+          describe(path + "{}", map.getActualTypeArguments()[1], lines);
       case Class<?> plain when plain == NodeId.class -> describe(path, String.class, lines);
       case Class<?> plain when plain.isRecord() -> {
         for (RecordComponent field : plain.getRecordComponents()) {

@@ -105,7 +105,8 @@ public final class Salvage {
         joined(one.tags(), other.tags()),
         Map.of(),
         one.unrestored().plus(other.unrestored()),
-        0);
+        0,
+        one.quantity().equals(other.quantity()) ? one.quantity() : "");
   }
 
   /** Forks may have declared tags that do not go together, and then the first one's stay. */
