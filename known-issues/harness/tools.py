@@ -19,7 +19,7 @@ TINY_CHAOS = "--nodes=3 --faults=kill --seconds=5 --readings=500 --queries=20 --
 
 def _run(tool: str, options: str) -> subprocess.CompletedProcess[str]:
     words = ["--port=11500", *options.split(), *(word for word in sys.argv[1:] if word != "--control")]
-    chosen = dict(word.split("=", 1) for word in words)
+    chosen = dict(word.rsplit("=", 1) for word in words)
     command = [GRIDFOLD, tool, *(f"{name}={value}" for name, value in chosen.items() if value)]
     print(*command, flush=True)
     done = subprocess.run(command, text=True, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)

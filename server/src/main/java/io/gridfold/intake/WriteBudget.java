@@ -17,7 +17,7 @@ import io.gridfold.intake.Flow.Urgency;
  */
 public record WriteBudget(double fill, long waitNanos, double feedShare, boolean refusesQueries) {
   /** Beyond this fill, the memory is kept for live writes. */
-  private static final double LIVE_ONLY_FILL = 0.8;
+  public static final double LIVE_ONLY_FILL = 0.8;
 
   /** A live feed within this share is not slowed, whatever queries do. */
   private static final double LIVE_SHARE = 1.0 / 3;

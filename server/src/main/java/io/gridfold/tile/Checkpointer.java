@@ -5,6 +5,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.Tuning;
+import io.gridfold.intake.WriteBudget;
 import io.gridfold.ledger.Context;
 import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
@@ -26,9 +27,10 @@ final class Checkpointer {
   private static final int AT_ONCE = 4;
   private static final int MANY_ROWS = 100_000;
 
-  /** Unfolded rows may come to one for so many bytes of the share. */
-  private static final int BYTES_AN_UNFOLDED_ROW = 384;
+  /** Folding lags once there is an unfolded row for so many bytes of the share. */
+  private static final int BYTES_AN_UNFOLDED_ROW = 768;
 
+  private static final int BYTES_AN_UNMEASURED_ROW = 384;
   private static final int SLICE_BYTES_A_ROW = 25;
 
   private record Dirty(Replica replica, TileStore.Size size, long nanos) {
@@ -67,6 +69,7 @@ final class Checkpointer {
 
   private long exportsBytes;
   private long unfoldedRows;
+  private long unmeasuredRows;
   private long retryAtNanos;
 
   Checkpointer(Context context, Tiles tiles, Stores stores) {
@@ -78,12 +81,10 @@ final class Checkpointer {
     memoryGauge = context.gauge("gridfold_unsealed_bytes", "Heap held by the tails of new rows.");
   }
 
-  /**
-   * Whether more rows may be added. Tails are kept few, since they are the dearest form, and each
-   * kept version and scan holds those of its moment even after they are folded.
-   */
+  /** Whether more rows may be added. Only a few go in between two measurements of their memory. */
   boolean hasRoom() {
-    return memoryBytes + borrowedBytes < shareBytes() && !hasTooManyTails();
+    return memoryBytes + borrowedBytes < shareBytes()
+        && unmeasuredRows < shareBytes() / BYTES_AN_UNMEASURED_ROW;
   }
 
   /** Takes what exports hold beyond their own share, which tails must then do without. */
@@ -95,22 +96,24 @@ final class Checkpointer {
     return context.tuning().bytesFor(HeapShare.UNSEALED_ROWS);
   }
 
-  private boolean hasTooManyTails() {
-    return unfoldedRows >= shareBytes() / BYTES_AN_UNFOLDED_ROW;
-  }
-
   /** Counts slices that are about to be added, until the next tick measures them. */
   void onAdding(Follower follower) {
     memoryBytes += 2 * follower.addingBytes() + follower.spareBytes();
-    unfoldedRows += follower.addingBytes() / SLICE_BYTES_A_ROW;
+    unmeasuredRows += follower.addingBytes() / SLICE_BYTES_A_ROW;
   }
 
   /**
    * How far folding or sealing has fallen behind. At 1 the node gives writers no more credit, well
-   * before it has to stop applying.
+   * before it has to stop applying. Only memory brings it there: unfolded rows can be searched, so
+   * their number holds up no live write.
    */
   double fill() {
-    return Math.max(1.2 * memoryFill(), unfoldedFill());
+    return Math.max(1.2 * memoryFill(), Math.min(unfoldedFill(), WriteBudget.LIVE_ONLY_FILL));
+  }
+
+  /** Whether folding or sealing does not keep up with the writes. */
+  boolean lags() {
+    return Math.max(fill(), unfoldedFill()) >= 1;
   }
 
   private double memoryFill() {
@@ -118,7 +121,7 @@ final class Checkpointer {
   }
 
   private double unfoldedFill() {
-    return 2.0 * BYTES_AN_UNFOLDED_ROW * unfoldedRows / shareBytes();
+    return (double) BYTES_AN_UNFOLDED_ROW * (unfoldedRows + unmeasuredRows) / shareBytes();
   }
 
   void tick() {
@@ -127,7 +130,7 @@ final class Checkpointer {
 
     choose(stores.isBuildingMuch(), running.isEmpty() && stores.needsCheckpoint());
     trimVersions(held);
-    if (hasTooManyTails()) {
+    if (unfoldedFill() >= WriteBudget.LIVE_ONLY_FILL) {
       // Open tails would otherwise wait for the very rows that they keep out.
       held.forEach(replica -> follower(replica).store.foldTail());
     }
@@ -170,6 +173,7 @@ final class Checkpointer {
     var dirty = new ArrayList<Dirty>();
     memoryBytes = 0;
     unfoldedRows = 0;
+    unmeasuredRows = 0;
     long oldestNanos = 0;
     long lentBytes = exportsBytes + Math.min(stores.borrowedBytes(), shareBytes() / 2);
     for (Replica replica : tiles.awake()) {
@@ -195,7 +199,9 @@ final class Checkpointer {
     borrowedBytes = Math.min(lentBytes, shareBytes() / 4 * 3);
     double memoryDue = 2 * memoryFill();
     double due = Math.max(memoryDue, oldestNanos / (1.5 * context.tuning().checkpointNanos()));
-    var backlogs = new Backlogs(unfoldedFill(), Math.clamp(due - 1, 0, 1));
+    // While memory holds a backlog, folding it must leave cores for the requests.
+    double foldingDue = Math.min(unfoldedFill(), Math.max(0.5, memoryFill()));
+    var backlogs = new Backlogs(foldingDue, Math.clamp(due - 1, 0, 1));
     context.env().queryLoops().load().setBacklogs(backlogs);
     if (dirty.isEmpty() || running.size() >= AT_ONCE || !mayWrite()) {
       return;

@@ -90,7 +90,7 @@ public record Holdings(
     var behind = new ArrayList<Integer>();
     var verified = new ArrayList<Integer>();
     boolean caughtUp = true;
-    boolean slow = tiles.checkpointer().fill() >= 1;
+    boolean slow = tiles.checkpointer().lags();
     long lagNanos = 0;
     for (Tile tile : tiles.awakeTiles()) {
       boolean serves = tile.replicas().contains(context.self());
