@@ -11,7 +11,7 @@ It ran no script on real nodes, built none of the fixes below, and did not repea
 | the rule for a row that ends in a comma | It refused sound rows | A **regression** with no test or row in the README: `52,5,13.4,` with no value loaded as latitude 52, longitude 5. It has since been undone |
 | `DutyCheck` | Yes, it counted a documented 503 | In a run, its first form passed 1,996 refusals in a row of one dataset. It is now bounded, but one acknowledged write within 5.5 s still excuses any number |
 | `LoadShedderTest`, clients that await answers | It contradicted another case | Its load is cut from 100,000 queries to 59,000. In a run of the old form, 39,478 were refused. The changelog names the change |
-| `merge-lag-refuses-queries` | No | The name now has an easier drill, and is listed as holding though it has never run. The old drill is an open bug |
+| `merge-lag-refuses-queries` | No | The name now has an easier drill, which has since held once. The old drill [is back](bugs/stopped-folding-stops-the-feed.md) |
 | `PairTest` | Yes, it asked for the bug | It asks that nodes serve, and no longer that one is ready. The new probe for Kubernetes has not run |
 | the promise that no node exits over its files | | It was [narrowed](bugs/lost-notes-stop-an-upgraded-node.md), and has since been put back |
 | `NewLayersTest`, the wide window | | It [fails on some seeds](bugs/small-nodes-dip-while-cuts-are-slow.md), so any change of timing may fail it |

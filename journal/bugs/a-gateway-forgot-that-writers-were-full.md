@@ -21,6 +21,20 @@ not help against a stream that starved.
 The last left the results of 11 seeds as they were, those three among them. So it is probably not a tile's age that starts the files' syncs there.
 
 **What is left.** At about 15 s the gap between cuts grows from 300 ms to 450 and 600. A cut's size is bounded, and the credit was earned at the quicker pace, so a batch that entered a chunk within its
-first second can need over 2.5 s more. A chunk cannot be withdrawn. That is part of the known issue of `moreThanSlowDisksTakeGets429`. A bound that grows with the time since the last cut is untried.
+first second can need over 2.5 s more. A chunk cannot be withdrawn. That is part of the known issue of `moreThanSlowDisksTakeGets429`.
 
 **Cost.** None measured: 7,600 to 9,300 writes were stored in the counted time, and 7,700 to 10,200 before.
+
+## A bound that grows: tried, and undone
+
+The leader multiplied a cut's bound by its last commit's time over `behind`, if that was above 1.
+
+| | a fixed bound | one that grows |
+| --- | --- | --- |
+| seeds with a 503, where syncs take turns | 19 of 99 | 3 of 100 |
+| rows stored in the counted time, for a seed | 88,000 | 144,000 |
+| `slowDisksOnEveryNodeStillStoreTheUsualFeed`, seed 1 | passes | **95 writes in doubt** |
+
+That test probably fails because more rows bring the first checkpoint into its 12 s. Where a checkpoint keeps the disk to itself, a like bound left 297 to 880 writes in doubt on three seeds of three.
+The two traced seeds of the three failed after a checkpoint had doubled the gap between cuts. So the cause that is left is that all replicas make their many syncs at once, and the bound can come back once that is mended.
+It would not help the real script, whose 70,000 rows a second fill no cut.
