@@ -352,7 +352,7 @@ final class TwoForksTest {
   }
 
   private void beginRestore(String source, Periods times) {
-    var step = RestoreStep.beginning(Tags.NONE, source, times, 0);
+    var step = RestoreStep.beginning(Tags.NONE, "", source, times, 0);
     scene.insist(founder, service -> service.restore("d", step, 0));
     scene.world.runFor(2 * SECONDS);
   }
