@@ -17,7 +17,7 @@ public interface Stores {
     return new NodeStores(
         env.disk(),
         env.queryLoops().load().asFeed(env.folding()),
-        env.background(),
+        env.queryLoops().load().asBuilds(env.background()),
         env.loop()::nanoTime,
         env.meters(),
         settings);
