@@ -1,6 +1,6 @@
 # A late feed, straight after a flood, makes queries take seconds
 
-**Found by** [the load drills](../the-load-drills-on-0.4.1.md). **It is [much milder in the simulation](#without-the-lanes), but not fixed,** and has not been run again on real nodes. `known-issues/outage-after-a-flood.py` has the run.
+**Found by** [the load drills](../the-load-drills-on-0.4.1.md). **It is [much milder in the simulation](#without-the-lanes), but not fixed,** and has not been run again on real nodes. `known-issues/outage-after-a-flood.py` has the run. [Later attempts](overload-outlasts-a-flood.md) have their own page.
 
 ## Every run
 
