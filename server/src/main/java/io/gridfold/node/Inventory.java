@@ -69,9 +69,15 @@ record Inventory(
         identity, stamps, !empty && stamps.addToAll(disk, ownStamp), ages, bufferFiles, stream);
   }
 
-  /** See {@link FolderPart.Note#unnamedFiles}. */
+  /**
+   * See {@link FolderPart.Note#unnamedFiles}. One that is missing stays, since it may be put back.
+   */
   Map<String, Integer> unnamedFilesBut(List<String> setAside) {
     var unnamed = new TreeMap<String, Integer>();
+    if (stamps.listedFiles() instanceof Map<String, Integer> listed) {
+      unnamed.putAll(listed);
+      unnamed.keySet().removeAll(bufferFiles.keySet());
+    }
     bufferFiles.forEach((path, file) -> {
       if (!(file instanceof Provenance.Named) && !setAside.contains(path)) {
         unnamed.put(path, file instanceof Provenance.Unnamed(int crc) ? crc : 0);

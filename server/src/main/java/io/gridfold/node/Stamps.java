@@ -53,9 +53,13 @@ final class Stamps {
 
   /** Whether a file of the buffer that names no entry has surely come since the upgrade. */
   boolean isUnlisted(String path, int firstChunkCrc32c) {
-    return notes.get(FolderPart.INTAKE) instanceof Note note
-        && note.unnamedFiles() instanceof Map<String, Integer> listed
+    return listedFiles() instanceof Map<String, Integer> listed
         && !(listed.get(path) instanceof Integer crc && (crc == 0 || crc == firstChunkCrc32c));
+  }
+
+  /** See {@link Note#unnamedFiles}. */
+  @Nullable Map<String, Integer> listedFiles() {
+    return notes.get(FolderPart.INTAKE) instanceof Note note ? note.unnamedFiles() : null;
   }
 
   /** The part's own note, if the ledger holds its chain. */
