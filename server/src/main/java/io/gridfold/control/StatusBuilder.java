@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Puts the map and the heartbeats into words and figures for an operator. */
 final class StatusBuilder {
   private static final int MAX_TILES = 2_000;
+  private static final long FAR_BEHIND_SECONDS = 30;
 
   private final Context context;
   private final ClusterMap map;
@@ -190,6 +191,7 @@ final class StatusBuilder {
                     + node.id()
                     + " is nearly full, so it takes no new readings. Make room, set a retention, or drain it."));
     warnings.addAll(lacking());
+    warnings.addAll(farBehind());
     List<NodeId> older = Upgrade.below(Feature.LEVEL, map, heartbeats);
     if (!older.isEmpty()) {
       warnings.add(
@@ -277,6 +279,18 @@ final class StatusBuilder {
     return naming(
         heartbeats::lacksItsShare,
         "These nodes lack some of their share of the intake buffer or the ledger: %s. Until they have fetched it, acknowledged readings may have too few copies.");
+  }
+
+  /** The cluster's merge lag leaves these out, and their replicas count as healthy. */
+  private List<String> farBehind() {
+    return naming(
+        node ->
+            heartbeats.last(node) instanceof Heartbeat beat
+                && !beat.ready()
+                && beat.holdings().mergeLagNanos() > FAR_BEHIND_SECONDS * Tuning.SECONDS,
+        "These nodes are still catching up, and are over "
+            + FAR_BEHIND_SECONDS
+            + " s behind: %s. If their merge lag does not fall, their cores or disks are too busy.");
   }
 
   private List<String> checking() {

@@ -38,7 +38,7 @@ public sealed interface MergeMessage extends Message {
   /**
    * Asks an intake replica to send each shape's slice of each chunk, even an empty one.
    *
-   * @param urgent whether queries wait for them. None waits for a replica that is catching up
+   * @param urgent whether they get the feed's priority, which catching up mostly does not
    */
   record Pull(long call, List<ChunkKey> chunks, List<Shape> shapes, boolean urgent)
       implements MergeMessage {}

@@ -19,6 +19,7 @@ import io.gridfold.store.TileStore;
 import io.gridfold.store.TileVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -36,6 +37,9 @@ final class Follower {
   private static final long CURRENT_NANOS = 100 * Tuning.MILLIS;
   private static final long NONE = Long.MAX_VALUE;
   private static final int LEAST_BYTES_A_ROW = 18;
+
+  /** At this many times the feed's pace, a gap closes in the time that it took to open. */
+  private static final int LEAST_PACE = 2;
 
   /**
    * What a follower needs from the node's set of tiles.
@@ -78,6 +82,9 @@ final class Follower {
   private Backlog.@Nullable Step applying;
   private @Nullable Runnable onStopped;
   private boolean caughtUp;
+
+  /** The first cut that it lacked. */
+  private long beganAtCut = NONE;
 
   /** Whether the store holds some rows of the backlog's first cut. */
   private boolean partway;
@@ -126,6 +133,7 @@ final class Follower {
     if (cut <= versions.newestCut()) {
       return;
     }
+    beganAtCut = Math.min(beganAtCut, cut);
     if (!isDirty()) {
       cleanThrough = cut - 1;
       dirtySinceNanos = context.nowNanos();
@@ -227,6 +235,15 @@ final class Follower {
   boolean hasCaughtUp() {
     caughtUp = caughtUp || (hasReached(joinedAtCut) && behindNanos() < CURRENT_NANOS);
     return caughtUp;
+  }
+
+  /**
+   * Whether its work has the feed's priority. Catching up gives way only while it is ahead of its
+   * least pace, or on busy cores the feed would outrun it for ever.
+   */
+  boolean isUrgent() {
+    return hasCaughtUp()
+        || firstUnappliedCut() - beganAtCut < LEAST_PACE * (context.view().cut() - joinedAtCut);
   }
 
   /** Whether a query at a fresh cut would hardly wait. */
@@ -348,7 +365,8 @@ final class Follower {
       spareBytes = store.spareBytes(addingBytes / LEAST_BYTES_A_ROW);
       host.adding().accept(this);
       if (!hasCaughtUp()) {
-        context.loop().offload(context.env().catchUp(), () -> write(steps, tags), this::onWritten);
+        Executor pool = isUrgent() ? context.env().foreground() : context.env().catchUp();
+        context.loop().offload(pool, () -> write(steps, tags), this::onWritten);
         return;
       }
       host.bundler()

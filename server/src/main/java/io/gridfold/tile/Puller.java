@@ -20,6 +20,7 @@ import io.gridfold.peer.Peers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -161,6 +162,7 @@ final class Puller {
       }
     }
     var wanted = new LinkedHashMap<Lane, TreeMap<Long, Wanted>>();
+    var urgent = new HashSet<Lane>();
     for (Replica replica : behind) {
       if (!(replica.follower instanceof Follower follower) || follower.hasCaughtUp() != caughtUp) {
         continue;
@@ -182,6 +184,9 @@ final class Puller {
                   key.index(), _ -> new Wanted(need.cut, need.chunk, new ArrayList<>()))
               .shapes
               .add(replica.tile.shape());
+          if (follower.isUrgent()) {
+            urgent.add(lane);
+          }
         }
       }
     }
@@ -197,12 +202,12 @@ final class Puller {
         }
       }
       if (!some.isEmpty()) {
-        send(lane.getKey(), some);
+        send(lane.getKey(), some, urgent.contains(lane.getKey()));
       }
     }
   }
 
-  private void send(Lane lane, List<Wanted> wanted) {
+  private void send(Lane lane, List<Wanted> wanted, boolean urgent) {
     StreamInfo stream = context.map().stream(lane.stream);
     if (stream == null) {
       return;
@@ -228,7 +233,7 @@ final class Puller {
     source.unpushed |= lane.caughtUp;
     context.peers().probe(replica);
     long askedAtNanos = context.nowNanos();
-    LongFunction<Message> request = call -> new Pull(call, chunks, shapes, lane.caughtUp);
+    LongFunction<Message> request = call -> new Pull(call, chunks, shapes, urgent);
     Consumer<@Nullable Pulled> done =
         reply -> {
           pulling.remove(lane);

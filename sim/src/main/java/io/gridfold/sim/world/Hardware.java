@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -53,6 +54,13 @@ public final class Hardware implements AutoCloseable {
   /** From now on each node's page cache holds only so much of its files, at their real size. */
   public void limitPageCache(long bytes) {
     pageCacheBytes = bytes / spec.rowWeight;
+  }
+
+  /** From now on other programs keep so many threads busy on a host's machine. */
+  public void occupy(Host host, int threads) {
+    for (int i = 0; i < threads; i++) {
+      coresOf(host).compute(0, TimeUnit.DAYS.toNanos(1), () -> {});
+    }
   }
 
   /** The threads of a host's process, if one runs. */
