@@ -1,18 +1,26 @@
 package io.gridfold.cli.node;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.gridfold.reading.Piece;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.function.DoubleSupplier;
 
 /**
- * Draws the {@link Training}'s requests: the traffic of one city, as varied as real traffic. The
+ * Draws requests for the {@link Training} and the {@link RequestRehearsal}: the traffic of one city, as varied as real traffic. The
  * readings' clock runs fast and reaches the present at the end, so that the index comes to span
  * minutes. One thread uses it.
  */
 final class MadeUpRequests {
-  private static final String PATH = "/v1/datasets/training";
+  static final String DATASET = "made-up-" + UUID.randomUUID();
+
+  private static final String PATH = "/v1/datasets/" + DATASET;
   private static final long SPAN_MILLIS = 120_000;
   private static final int CARS = 20_000;
 
@@ -26,6 +34,20 @@ final class MadeUpRequests {
   record Request(String path, String type, String body) {
     static Request get(String path) {
       return new Request(path, "", "");
+    }
+
+    /** Reads the whole reply, and gives its status. */
+    int sendOn(HttpURLConnection call) throws IOException {
+      if (!type.isEmpty()) {
+        call.setRequestProperty("Content-Type", type);
+        call.setDoOutput(true);
+        call.getOutputStream().write(body.getBytes(US_ASCII));
+      }
+      int status = call.getResponseCode();
+      try (var reply = status < 400 ? call.getInputStream() : call.getErrorStream()) {
+        reply.transferTo(OutputStream.nullOutputStream());
+      }
+      return status;
     }
   }
 
@@ -94,6 +116,11 @@ final class MadeUpRequests {
                       ? "&window=" + 2 * window + "ms&step=" + (window + behind) / 4 + "ms"
                       : "");
         });
+  }
+
+  Request aggregate() {
+    Request next = read();
+    return next.path.startsWith(PATH + "/aggregate") ? next : aggregate();
   }
 
   /** A few pieces near the centre, whose window moves on every few seconds. */

@@ -21,6 +21,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** The life of a node's process, from its options to its end. */
 final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final Duration LONGEST_REQUEST_REHEARSAL = Duration.ofSeconds(3);
 
   /** The launcher has sized the JVM by the same account. */
   private final MemoryAccount memory = new MemoryAccount(Long.getLong("gridfold.memoryMib", 512));
@@ -74,14 +76,22 @@ final class NodeProcess {
       Duration warmUp = thresholds.tuning().isSmall() ? Duration.ZERO : options.warmUpTime();
       var clients = new EarlyClients(System::nanoTime);
       node.beginWarmUp(clients::follow);
+      var rehearsed = new AtomicBoolean();
       if (warmUp.isPositive()) {
-        node.rehearse(scheduler::putCompilerLast);
+        node.rehearse(() -> {
+          rehearsed.set(true);
+          scheduler.putCompilerLast();
+        });
       }
       node.start();
       if (warmUp.isPositive() && !firstStart) {
         BooleanSupplier over = clients.beginWait(node::hasCaughtUp, warmUp.toNanos());
         while (!over.getAsBoolean()) {
           Thread.sleep(10);
+        }
+        // One that is ready without a rehearsal has no peers whose clients it would take over.
+        if (rehearsed.get() || !node.hasCaughtUp()) {
+          RequestRehearsal.run(httpSettings, node.service(), LONGEST_REQUEST_REHEARSAL);
         }
       }
       node.endWarmUp();

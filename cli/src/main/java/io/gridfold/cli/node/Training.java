@@ -1,14 +1,11 @@
 package io.gridfold.cli.node;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.gridfold.cli.node.MadeUpRequests.Request;
 import io.gridfold.runtime.SecurityFolder;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
@@ -151,15 +148,7 @@ public final class Training {
       call.setSSLSocketFactory(tls);
       call.setReadTimeout((int) PATIENCE.toMillis());
       call.setRequestProperty("Authorization", "Bearer " + token);
-      if (!request.type().isEmpty()) {
-        call.setRequestProperty("Content-Type", request.type());
-        call.setDoOutput(true);
-        call.getOutputStream().write(request.body().getBytes(US_ASCII));
-      }
-      int status = call.getResponseCode();
-      try (var reply = status < 400 ? call.getInputStream() : call.getErrorStream()) {
-        reply.transferTo(OutputStream.nullOutputStream());
-      }
+      int status = request.sendOn(call);
       return status != 429 && status != 503;
     } catch (IOException _) {
       return false;
