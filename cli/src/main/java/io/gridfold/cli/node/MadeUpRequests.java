@@ -13,9 +13,9 @@ import java.util.UUID;
 import java.util.function.DoubleSupplier;
 
 /**
- * Draws requests for the {@link Training} and the {@link RequestRehearsal}: the traffic of one city, as varied as real traffic. The
- * readings' clock runs fast and reaches the present at the end, so that the index comes to span
- * minutes. One thread uses it.
+ * Draws requests for the {@link Training} and the {@link RequestRehearsal}: the traffic of one
+ * city, as varied as real traffic. The readings' clock runs fast and reaches the present at the
+ * end, so that the index comes to span minutes. One thread uses it.
  */
 final class MadeUpRequests {
   static final String DATASET = "made-up-" + UUID.randomUUID();
