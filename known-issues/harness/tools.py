@@ -35,6 +35,7 @@ class Step:
     note: str
     counts: dict[str, int]
     query_millis: dict[str, float]
+    ack_millis: dict[str, float]
     held_feed: bool
 
     def refusals(self) -> list[str]:
@@ -44,6 +45,10 @@ class Step:
     def slowness(self, figure: str = "p99") -> list[str]:
         millis = self.query_millis[f"{figure}_ms"] if self.query_millis else 0  # A tiny drill can end before its first query.
         return [f"{self.name}: the queries' {figure} was {millis:.0f} ms"] * (millis > 200)
+
+    def slow_writes(self, figure: str, limit: float) -> list[str]:
+        millis = self.ack_millis.get(f"{figure}_ms", 0)
+        return [f"{self.name}: the acknowledgements' {figure} was {millis:.0f} ms"] * (millis > limit)
 
     def noted_over(self, limit: float, pattern: str) -> list[str]:
         """The pattern finds figures in the drill's note."""
@@ -58,7 +63,8 @@ def bench(options: str) -> list[Step]:
     result = json.loads(file.read_text())
     if result["verdict"]["wrong"]:
         sys.exit(f"WRONG ANSWERS, which is no known issue: {result['verdict']}")
-    return [Step(step["name"], step["note"], step["counts"], step["latencies"].get("all", {}), step["held_feed"])
+    return [Step(step["name"], step["note"], step["counts"], step["latencies"].get("all", {}), step["latencies"].get("ack", {}),
+                 step["held_feed"])
             for step in result["steps"] + result["drills"]]
 
 
