@@ -86,7 +86,7 @@ Its first version then failed the final check of health, which allows 60 s. The 
 
 ## What is left
 
-- If a trim passes a late row just while the finished copy is verified, the copy begins again.
+- If a trim passes a late row just while the finished copy is verified, the copy begins again. [That is mended](bugs/verified-copy-begins-again.md).
 - A node that can never keep up with the feed closes each of its live tiles once each time that it is outrun, which takes half a buffer at least.
 - [A tile with one copy left](bugs/one-tile-holds-the-buffer.md) still holds the buffer. I had hoped that closing would mend it. But the chunks that were written before are its second copy, and must stay until a copy has been made.
 - [A trim that passes a replica which has yet to save](bugs/two-seeds-that-do-not-heal.md) involves no copy at all, and is unchanged.

@@ -18,6 +18,8 @@ import io.gridfold.piece.PieceMemory;
 import io.gridfold.reading.Box;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Opens stores, and holds what they share. Any thread may call it. */
@@ -172,11 +175,23 @@ final class NodeStores implements Stores {
   }
 
   @Override
-  public TileStore install(
+  public Map<String, Integer> verify(String copyPath, byte[] bytes, Map<String, Integer> known) {
+    var copy = new Folder(disk, mappings, copyPath);
+    Manifest whole = copy.decode(bytes);
+    var files =
+        whole.segments().stream()
+            .filter(file -> !Objects.equals(known.get(file.name()), file.crc32c()))
+            .toList();
+    copy.verify(new Manifest(whole.cut(), files, whole.origin()));
+    return whole.segments().stream()
+        .collect(Collectors.toMap(Manifest.Entry::name, Manifest.Entry::crc32c));
+  }
+
+  @Override
+  public TileStore installVerified(
       String copyPath, String path, byte[] bytes, Consumer<DamagedFileException> onDamage) {
     var copy = new Folder(disk, mappings, copyPath);
     Manifest copied = copy.decode(bytes);
-    copy.verify(copied);
     var folder = new Folder(disk, mappings, path);
     try {
       Manifest manifest = folder.adopt(copy, copied);

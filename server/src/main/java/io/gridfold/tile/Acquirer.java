@@ -305,10 +305,20 @@ final class Acquirer {
           });
     }
 
+    /** Goes on if the incoming files match the manifest; see {@link Stores#verify}. */
+    void verify(byte[] manifest, Map<String, Integer> known, Consumer<Map<String, Integer>> then) {
+      onDisk(
+          () -> stores.verify(TileFolders.incoming(replica.tile.shape()), manifest, known), then);
+    }
+
     void install(byte[] manifest, long cut) {
+      verify(manifest, Map.of(), _ -> installVerified(manifest, cut));
+    }
+
+    void installVerified(byte[] manifest, long cut) {
       onDisk(
           () ->
-              stores.install(
+              stores.installVerified(
                   TileFolders.incoming(replica.tile.shape()),
                   replica.folder(),
                   manifest,

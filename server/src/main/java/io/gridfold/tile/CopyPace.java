@@ -44,9 +44,9 @@ final class CopyPace {
     return Math.clamp(STEPS_IN_FLIGHT / passes, 1, STEPS_OF_ONE_PASS);
   }
 
-  /** Runs the task when it is the turn of this many bytes, or at once if they are not paced. */
-  void take(int bytes, boolean paced, Runnable task) {
+  /** Runs the task when it is the turn of this many bytes, of which a share counts. */
+  void take(int bytes, double pacedShare, Runnable task) {
     bytesCounter.accept(bytes);
-    context.loop().schedule(paced ? bucket.borrow(bytes, context.nowNanos()) : 0, task);
+    context.loop().schedule(bucket.borrow(bytes * pacedShare, context.nowNanos()), task);
   }
 }

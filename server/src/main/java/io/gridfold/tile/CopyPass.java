@@ -64,7 +64,7 @@ final class CopyPass {
   private final CopyPace pace;
   private final Source source;
   private final String folder;
-  private final boolean paced;
+  private final double pacedShare;
   private final Listener listener;
   private final Pacer renewer;
 
@@ -85,13 +85,13 @@ final class CopyPass {
       CopyPace pace,
       Source source,
       String folder,
-      boolean paced,
+      double pacedShare,
       Listener listener) {
     this.context = context;
     this.pace = pace;
     this.source = source;
     this.folder = folder;
-    this.paced = paced;
+    this.pacedShare = pacedShare;
     this.listener = listener;
     stepBytes = 2 * context.tuning().pageBytes();
     renewer = new Pacer(context.loop(), () -> CopyServer.OFFER_NANOS / 3, this::keepOffer);
@@ -143,7 +143,7 @@ final class CopyPass {
 
   private void ask(Step step) {
     step.tries++;
-    pace.take(step.length, paced, () -> call(step));
+    pace.take(step.length, pacedShare, () -> call(step));
   }
 
   private void call(Step step) {

@@ -118,6 +118,8 @@ final class Scrubber {
       }
     }
     long roundTicks = Math.max(1, context.tuning().scrubNanos() / Tiles.TICK_NANOS);
+    // Tiles that come and go shift the others' turns, so a round leaves some time to spare.
+    roundTicks -= roundTicks / 25;
     roundBytesPerTick = Math.max(leastBytes(), Math.ceilDiv(bytes, roundTicks));
   }
 

@@ -10,8 +10,10 @@ import io.gridfold.tile.CopyPass.Source;
 import io.gridfold.tile.TileMessage.AskCopy;
 import io.gridfold.tile.TileMessage.CopyOffer;
 import io.gridfold.tile.TileMessage.FileSize;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -25,11 +27,8 @@ import java.util.Set;
 final class TileCopy {
   private static final int TRIES = 4;
 
-  /**
-   * Late writes wait from the second pass on, so any further one brings only what live writes have
-   * added. Every other replica takes those at the feed's pace, and a slower one would never end.
-   */
-  private static final int PACED_PASSES = 2;
+  /** Late writes wait during the last of these, so a further one brings only what live ones add. */
+  private static final int UNHURRIED_PASSES = 2;
 
   private final Context context;
   private final Acquirer.Attempt attempt;
@@ -40,11 +39,17 @@ final class TileCopy {
   private final String folder;
   private final StoredTile old;
 
-  /** The files that are whole in the folder. Installing them checks them against the manifest. */
+  /** The files that are whole in the folder. */
   private final Set<FileSize> fetched = new LinkedHashSet<>();
+
+  /** Those of them that have been checked, with the checksums that they had. */
+  private final Map<String, Integer> verified = new HashMap<>();
 
   private long firstCut;
   private int wholePasses;
+
+  /** A pass may take as long as so many bytes do at the pace. */
+  private long mostPacedBytes;
 
   private record DiskUse(long oldBytes, long freeBytes) {}
 
@@ -104,6 +109,7 @@ final class TileCopy {
     firstCut = isToppingUp() ? firstCut : source.offer().cut();
     fetched.retainAll(source.offer().files());
     List<String> kept = fetched.stream().map(FileSize::name).toList();
+    verified.keySet().retainAll(kept);
     attempt.onDisk(
         () -> {
           disk.list(folder).stream()
@@ -121,7 +127,7 @@ final class TileCopy {
             .mapToLong(FileSize::bytes)
             .sum();
     switch (room.claim(attempt.replica, bytes, use.oldBytes, use.freeBytes)) {
-      case BESIDE_THE_OLD -> fetch(source);
+      case BESIDE_THE_OLD -> fetch(source, pacedShare(bytes));
       case IN_PLACE_OF_THE_OLD -> check.verify(source.node(), attempt.replica.id(), this::makeRoom);
       case NOT -> giveUp("the disk has no room for its " + bytes + " bytes");
     }
@@ -142,16 +148,40 @@ final class TileCopy {
         _ -> attempt.fail("its old files were deleted, to make room for a copy"));
   }
 
+  /**
+   * Live writes cannot be held back, and a copy that they outrun would never end. So each further
+   * pass has half the time of the one before, and exceeds the pace only as far as it must for that.
+   */
+  private double pacedShare(long bytes) {
+    mostPacedBytes =
+        wholePasses < UNHURRIED_PASSES ? Math.max(mostPacedBytes, bytes) : mostPacedBytes / 2;
+    return bytes <= mostPacedBytes ? 1 : (double) mostPacedBytes / (double) bytes;
+  }
+
+  /**
+   * The buffer may pass the copy while it is verified too, and an installed one is not topped up.
+   */
   private void finish(Source source) {
+    CopyOffer offer = source.offer();
+    attempt.verify(
+        offer.manifest(),
+        Map.copyOf(verified),
+        checksums -> {
+          verified.putAll(checksums);
+          topUpOr(source, () -> attempt.installVerified(offer.manifest(), offer.cut()));
+        });
+  }
+
+  private void topUpOr(Source source, Runnable otherwise) {
     if (isPassed(source.offer().cut())) {
       wholePasses++;
       ask(source.node(), 1);
     } else {
-      attempt.install(source.offer().manifest(), source.offer().cut());
+      otherwise.run();
     }
   }
 
-  private void fetch(Source source) {
+  private void fetch(Source source, double pacedShare) {
     var listener =
         new CopyPass.Listener() {
           @Override
@@ -168,7 +198,7 @@ final class TileCopy {
           @Override
           public void onWhole() {
             fetched.addAll(source.offer().files());
-            finish(source);
+            topUpOr(source, () -> finish(source));
           }
 
           @Override
@@ -176,8 +206,7 @@ final class TileCopy {
             giveUp(why);
           }
         };
-    new CopyPass(context, pace, source, folder, wholePasses < PACED_PASSES, listener)
-        .start(fetched);
+    new CopyPass(context, pace, source, folder, pacedShare, listener).start(fetched);
   }
 
   private void giveUp(String why) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -185,6 +186,64 @@ class SlowCopyTest {
     }
     scene.finish();
     assertTrue(repaired, "the late rows outrun the copy");
+  }
+
+  @Test
+  void aFewOfThemNeverMakeItExceedItsPace() {
+    Scene scene = loseAReplica(CRAWLING, 1, 1L << 30);
+    List<TileMessage.CopyOffer> offers = offers(scene);
+    Member gateway = scene.rig.anyNode();
+    var copiedBytes = new ArrayList<Long>();
+    assertTrue(
+        isRepairedUnder(
+            scene,
+            () -> {
+              copiedBytes.add(scene.world.meters().count("gridfold_copied_bytes_total"));
+              var readings = new ArrayList<>(scene.newReadings(20));
+              readings.add(lateReadings(scene).getFirst());
+              scene.rig.client().write(gateway, scene.dataset.newBatch(readings), _ -> {});
+            }));
+    copiedBytes.add(scene.world.meters().count("gridfold_copied_bytes_total"));
+    assertTrue(
+        offers.stream().map(TileMessage.CopyOffer::call).distinct().count() > 2, "no third pass");
+    // The samples are 400 ms apart, and a step is asked for whole.
+    long mostBytes =
+        2 * CRAWLING.tuning().copyBytesPerSecond() + 8L * CRAWLING.tuning().pageBytes();
+    for (int i = 5; i < copiedBytes.size(); i++) {
+      long bytes = copiedBytes.get(i) - copiedBytes.get(i - 5);
+      assertTrue(bytes <= mostBytes, bytes + " bytes in two seconds");
+    }
+  }
+
+  @Test
+  void aLateRowThatIsTrimmedWhileItIsVerifiedDoesNotMakeItBeginAgain() {
+    var scene = new Scene(1, SETTINGS, 4);
+    scene.write(scene.rig.anyNode(), scene.newReadings(400));
+    scene.awaitTrim();
+    List<Member> replicas = scene.replicas();
+    Member gateway = replicas.getFirst();
+    Host spare =
+        scene.nodes().stream().filter(node -> !replicas.contains(node)).findAny().get().host();
+    var verifying = new AtomicBoolean();
+    spare
+        .disk()
+        .onRead(path -> {
+          if (path.contains("incoming") && !verifying.getAndSet(true)) {
+            spare.charge(10 * SECONDS);
+          }
+        });
+    List<TileMessage.CopyOffer> offers = offers(scene);
+    loseAReplica(scene, 1L << 30);
+    for (int i = 0; i < 60 && !verifying.get(); i++) {
+      scene.feed(gateway, SECONDS);
+    }
+    assertTrue(verifying.get());
+    scene.write(gateway, lateReadings(scene));
+    scene.feed(gateway, 25 * SECONDS);
+
+    assertIsCopiedOnce(scene);
+    assertEquals(bytes(offers), scene.world.meters().count("gridfold_copied_bytes_total"));
+    scene.finish();
   }
 
   @ParameterizedTest

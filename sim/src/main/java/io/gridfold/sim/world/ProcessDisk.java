@@ -153,6 +153,7 @@ final class ProcessDisk implements Disk {
   @Override
   public byte[] read(String path, long offset, int length) {
     SimFile file = existing(path);
+    disk.onRead.accept(path);
     if (file.equals(disk.unreadable)) {
       throw new DamagedFileException(path, new SimDisk.InjectedError());
     }

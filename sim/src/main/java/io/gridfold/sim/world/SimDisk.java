@@ -23,6 +23,7 @@ public final class SimDisk {
   static final class InjectedError extends IOException {}
 
   final Names names = new Names();
+  Consumer<String> onRead = _ -> {};
   boolean refusesToDelete;
   private final World world;
   private final String host;
@@ -47,6 +48,11 @@ public final class SimDisk {
   /** Is told of each durable name that is being deleted, renamed or given to another file. */
   public void onRemoval(Consumer<String> listener) {
     names.onRemoval = listener;
+  }
+
+  /** Is given the path of each read, in the task that makes it. */
+  public void onRead(Consumer<String> listener) {
+    onRead = listener;
   }
 
   /** What is sure to survive a power loss, at the time of each call. It ignores every change. */
