@@ -14,10 +14,10 @@ Timing pings did not do: they have no numbers, so with several on their way a la
 
 **A later mend.** The first of the three cuts often came from before the leader was four times as slow, and that was noticed only after the third, so the count began again.
 It now begins again at once. Where the delay grows by a second in ten, the hand-over came after 3 to 5.5 s, and before after 6 to 8 in the four seeds that were traced. The 12 seeds of
-`noWriteIsRefusedUntilASlowLeaderIsReplaced` refuse 4 writes, and before 11, so **that test still fails**. Its own test is `SlowLeaderTest.aCutFromBeforeItWasFarSlowerDoesNotDelayTheHandOver`.
+`noWriteIsRefusedUntilASlowLeaderIsReplaced` refuse 4 writes, and before 11, so that test still failed. Its own test is `SlowLeaderTest.aCutFromBeforeItWasFarSlowerDoesNotDelayTheHandOver`.
 
 Two causes remain in the traces. A write that went to the slow leader's own stream stays there, since the other streams' commits are as slow. And just after the hand-over the writers still
-deny credit and `CutPace` still expects slow cuts, so a gateway gives up early with 429. Both rules protect an overloaded cluster, and neither was changed.
+deny credit and `CutPace` still expects slow cuts, so a gateway gives up early with 429. Both rules protect an overloaded cluster, and neither was changed [until later](slow-leader-refuses-writes.md).
 
 **What is left.** The hand-over needs three slow cuts, so a few writes can get 503 first. Where the sound links themselves have 100 ms or more each way, a write that first goes to the slow machine has no time for a second try.
 

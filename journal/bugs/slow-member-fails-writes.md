@@ -14,7 +14,7 @@ So where sound commits take 350 to 700 ms, a batch leaves only after 2.8 s. `Dis
 A batch that moves avoids the machine that it has left, also after a refusal of credit. It had often drawn the same stream again.
 
 **What is left.** While a leader whose links have grown slow still leads, sound nodes' writes can be refused: one or two were in 18 seeds of 30. In one seed of 142, one timed out over ten seconds after the delay began.
-`noWriteIsRefusedUntilASlowLeaderIsReplaced` is expected to fail.
+That was [mended later](slow-leader-refuses-writes.md).
 
 **Cost.** Such a write takes 1.4 s, and has an `earliest_cut`. Where every commit takes over 1.4 s, a lone client's batch is sometimes stored twice, and still counts once.
 

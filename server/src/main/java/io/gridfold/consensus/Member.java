@@ -84,6 +84,9 @@ final class Member implements RaftLoop.Listener, Transport {
   private long lateVoteMillis;
   private long ticks;
 
+  /** The term in which a leader has asked this member to stand. */
+  private int offeredTerm;
+
   Member(Env env, Options options, Log log, Applier applier, Random random, Participant owner) {
     this.self = options.self();
     this.log = log;
@@ -251,7 +254,10 @@ final class Member implements RaftLoop.Listener, Transport {
       case RaftSnapshotOffer offer -> onOffer(from, offer);
       case RaftPreVoteAsk ask -> onPreVoteAsk(from, ask);
       case RaftVoteAsk ask -> onVoteAsk(from, ask);
-      case RaftHandOver _ -> call(from, message, mayStand());
+      case RaftHandOver offer -> {
+        offeredTerm = offer.term() == state.term() ? offer.term() + 1 : offeredTerm;
+        call(from, message, mayStand());
+      }
       case RaftPreVote vote -> onPreVote(from, vote);
       case RaftVote vote -> onVote(from, vote);
     }
@@ -477,7 +483,14 @@ final class Member implements RaftLoop.Listener, Transport {
     loop.after(
         waitMillis + rollCall.latest().voters().indexOf(self) * RaftLoop.HEARTBEAT_MILLIS,
         () -> {
-          if (state.role() == RaftRole.CANDIDATE && state.term() == term) {
+          if (state.role() != RaftRole.CANDIDATE || state.term() != term) {
+            return;
+          }
+          if (term == offeredTerm) {
+            // An heir has no rival, and giving up would only begin a contest. So it waits again.
+            offeredTerm = 0;
+            onCandidacy();
+          } else {
             lapsed = candidacy;
             raft.toFollower(term);
           }

@@ -2,6 +2,9 @@ package io.gridfold.control;
 
 import io.gridfold.env.Tuning;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * Tells when this node should hand the ledger's lead to another: every cut in a second was slow,
@@ -22,12 +25,8 @@ final class SlowLeader {
   private long timeoutNanos = FIRST_TIMEOUT_NANOS;
   private long soundCuts;
 
-  /** The time that the cuts since the last quick one have taken, and their number. */
-  private long spentNanos;
-
-  private int slowCuts;
-
-  private long quickestNanos = Long.MAX_VALUE;
+  /** The times of the cuts since the last that was quick, or as quick as the cluster allows. */
+  private final List<Long> cutNanos = new ArrayList<>();
 
   /** The times of the chunks that other writers have reported during those cuts. */
   private final ArrayDeque<Long> chunkNanos = new ArrayDeque<>();
@@ -50,43 +49,40 @@ final class SlowLeader {
 
   /** Takes the time from a proposal to its commit, and says whether to hand over now. */
   boolean shouldHandOver(long tookNanos) {
+    cutNanos.add(tookNanos);
     if (!isFarSlower(tookNanos, 0, tuning)) {
-      forgive(1);
+      forgive(cutNanos.size());
       return false;
     }
-    spentNanos += tookNanos;
-    quickestNanos = Math.min(quickestNanos, tookNanos);
-    slowCuts++;
     if (chunkNanos.size() < LEAST_CHUNKS) {
       return false;
     }
     // On machines that are short of cores, some chunks are quick by chance.
-    long slowChunks =
-        chunkNanos.stream().filter(nanos -> !isFarSlower(quickestNanos, nanos, tuning)).count();
-    if (slowChunks > chunkNanos.size() / 10) {
-      forgive(slowCuts);
+    long othersNanos =
+        chunkNanos.stream().sorted(Comparator.reverseOrder()).toList().get(chunkNanos.size() / 10);
+    int sound = cutNanos.size();
+    while (sound > 0 && isFarSlower(cutNanos.get(sound - 1), othersNanos, tuning)) {
+      sound--;
+    }
+    forgive(sound);
+    if (cutNanos.size() < LEAST_CUTS
+        || cutNanos.stream().mapToLong(nanos -> nanos).sum() < timeoutNanos) {
       return false;
     }
-    if (slowCuts < LEAST_CUTS || spentNanos < timeoutNanos) {
-      return false;
-    }
-    forget();
+    cutNanos.clear();
+    chunkNanos.clear();
     timeoutNanos = Math.min(8 * timeoutNanos, MOST_TIMEOUT_NANOS);
     soundCuts = 0;
     return true;
   }
 
-  /** Takes cuts that were quick, or as quick as the cluster allows. */
+  /** Drops so many of the oldest cuts. */
   private void forgive(int cuts) {
     soundCuts += cuts;
     timeoutNanos = soundCuts >= CUTS_TO_FORGIVE ? FIRST_TIMEOUT_NANOS : timeoutNanos;
-    forget();
-  }
-
-  private void forget() {
-    spentNanos = 0;
-    slowCuts = 0;
-    quickestNanos = Long.MAX_VALUE;
-    chunkNanos.clear();
+    cutNanos.subList(0, cuts).clear();
+    if (cutNanos.isEmpty()) {
+      chunkNanos.clear();
+    }
   }
 }

@@ -269,7 +269,7 @@ final class Dispatcher {
       denyIfNowhere(flight);
       return null;
     }
-    StreamInfo stream = prefixes(flight).choose(flight.stream);
+    StreamInfo stream = prefixes(flight).choose(flight.stream, suspect());
     flight.stream = stream;
     flight.state = stream == null ? State.RESTING : State.ASKING;
     if (stream != null) {
@@ -278,6 +278,15 @@ final class Dispatcher {
       byId.put(flight.ids.getLast(), flight);
     }
     return stream;
+  }
+
+  /**
+   * The leader, while batches are late though no writer is full. If its machine is the slow one,
+   * every stream is slow and none stands out, but only its own would take longer than a write may.
+   */
+  private @Nullable NodeId suspect() {
+    long now = context.nowNanos();
+    return now - waryUntilNanos < 0 && now - fullUntilNanos >= 0 ? context.view().leader() : null;
   }
 
   private PrefixChooser prefixes(Flight flight) {

@@ -121,7 +121,7 @@ final class FlowQueue {
   boolean hasRoom() {
     long now = context.nowNanos();
     return memory.hasRoom()
-        && (uncommitted == 0 || now - committedAtNanos < OVERLOAD_NANOS)
+        && (uncommitted == 0 || !needsCredit() || now - committedAtNanos < OVERLOAD_NANOS)
         && (waiting.isEmpty() || now - first().sinceNanos < MOST_WAIT_NANOS * 3 / 4);
   }
 

@@ -1,6 +1,7 @@
 package io.gridfold.intake;
 
 import io.gridfold.env.Backoff;
+import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
@@ -62,9 +63,10 @@ final class PrefixChooser {
 
   /**
    * Null if no stream is open. A batch that has {@code left} a stream has no time for a second slow
-   * one, so it avoids that one's machine.
+   * one, so it avoids that one's machine. A {@code suspect}'s machine comes after the other sound
+   * ones.
    */
-  @Nullable StreamInfo choose(@Nullable StreamInfo left) {
+  @Nullable StreamInfo choose(@Nullable StreamInfo left, @Nullable NodeId suspect) {
     if (listedAtCut != context.map().changedAt()) {
       listedAtCut = context.map().changedAt();
       open = context.map().openStreams().toList();
@@ -74,12 +76,12 @@ final class PrefixChooser {
       return null;
     }
     StreamInfo drawn = draw(open);
-    if (rank(drawn, left) > 0) {
+    if (rank(drawn, left, suspect) > 0) {
       var byRank =
           open.stream()
               .collect(
                   Collectors.groupingBy(
-                      stream -> rank(stream, left), TreeMap::new, Collectors.toList()));
+                      stream -> rank(stream, left, suspect), TreeMap::new, Collectors.toList()));
       drawn = draw(byRank.firstEntry().getValue());
     }
     if (slow.get(drawn.id()) instanceof Slow was) {
@@ -92,10 +94,11 @@ final class PrefixChooser {
     return streams.get(context.env().random().nextInt(streams.size()));
   }
 
-  private int rank(StreamInfo stream, @Nullable StreamInfo left) {
+  private int rank(StreamInfo stream, @Nullable StreamInfo left, @Nullable NodeId suspect) {
     boolean doubtful =
         (slow.get(stream.id()) instanceof Slow was && context.nowNanos() - was.restsUntilNanos < 0)
             || (left != null && !context.map().failApart(stream.writer(), left.writer()));
-    return context.peers().isSilent(stream.writer()) ? 2 : doubtful ? 1 : 0;
+    boolean suspected = suspect != null && !context.map().failApart(stream.writer(), suspect);
+    return context.peers().isSilent(stream.writer()) ? 3 : doubtful ? 2 : suspected ? 1 : 0;
   }
 }

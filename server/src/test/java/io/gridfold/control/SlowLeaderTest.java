@@ -50,6 +50,16 @@ class SlowLeaderTest {
     }
   }
 
+  @Test
+  void norDoesItTakeTheSlowOnesWithItThatCameBeforeEnoughChunks() {
+    for (int millis : new int[] {300, 500, 600, 700}) {
+      for (int chunk = 0; chunk < 4; chunk++) {
+        leader.onChunkSynced(100 * Tuning.MILLIS);
+      }
+      assertEquals(millis == 700, leader.shouldHandOver(millis * Tuning.MILLIS));
+    }
+  }
+
   private int cutsUntilHandOver() {
     leader.onChunkSynced(Tuning.MILLIS);
     int cuts = 1;

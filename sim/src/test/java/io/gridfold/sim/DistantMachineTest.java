@@ -39,19 +39,17 @@ final class DistantMachineTest {
     assertFalse(scene.rig.health().inLedger("leader").contains(leader));
   }
 
-  @Test
-  @ExpectedToFail("refused beside")
-  void noWriteIsRefusedUntilASlowLeaderIsReplaced() {
-    // It shows in over half of the seeds.
-    for (long seed = 1; seed <= 12; seed++) {
-      scene = new Scene(seed, Feed.settings(), 3);
-      delay(List.of(), 50, 0, 1);
-      scene.world.runFor(5 * SECONDS);
-      List<Member> leader = scene.rig.health().inLedger("leader");
-      writeBeside(leader);
-      delay(leader, 50, 1000, 10);
-      assertNoneIsRefusedFor(20);
-    }
+  /** In the last two seeds, the heir's votes take just longer than a ballot. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 31})
+  void noWriteIsRefusedUntilASlowLeaderIsReplaced(long seed) {
+    scene = new Scene(seed, Feed.settings(), 3);
+    delay(List.of(), 50, 0, 1);
+    scene.world.runFor(5 * SECONDS);
+    List<Member> leader = scene.rig.health().inLedger("leader");
+    writeBeside(leader);
+    delay(leader, 50, 1000, 10);
+    assertNoneIsRefusedFor(20);
   }
 
   @ParameterizedTest
