@@ -6,8 +6,12 @@
 
 **Cause.** A row may end in a comma unless two of its cells look like the halves of a number, and only the latitude, longitude and value were looked at.
 
-**Fix.** Every column before one that is read is looked at, but for the sensor's. If the last column is needed, a shifted row has a filled cell too many, so nothing changes there.
+**Fix.** `SplitNumbers` also looks at a clock's seconds, or a tag's or an unread column's whole number, just before one of those three. It counts if that field then has only digits, and a number follows.
 
-**Cost.** A sound file needs `decimal=point` if its rows end in a surplus comma, its last column is a tag or unread, and such a column's whole number is followed by digits.
+**A first fix** looked at every cell that ends in a digit, before any column that is read. An independent test found that it refused sound rows, such as a time and then a numeric sensor.
+
+**Cost.** A sound row such as `7,47,0.5,` under `satellites,value,fuel` needs `decimal=point`, since it runs past its header and has two meanings.
+
+**What is left.** A split that is two or more columns before those three goes unnoticed, if the last column is empty: `orThoseOfAColumnFurtherAway`.
 
 **Test.** `SavedFilesTest.soMayThoseOfATimeOrAnUnreadColumnIfTheLastOneMayBeEmpty`, seen to fail without the fix. The script holds.

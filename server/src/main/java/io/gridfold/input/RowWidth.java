@@ -1,6 +1,5 @@
 package io.gridfold.input;
 
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,24 +7,6 @@ import org.jspecify.annotations.Nullable;
  * never are, and nor is one whose number was split at an unquoted comma.
  */
 record RowWidth(CsvLayout layout, InputOptions options) {
-  static final int NUMBERS = Field.LAT.bit() | Field.LON.bit() | Field.VALUE.bit();
-
-  /**
-   * The columns in which an unquoted comma would change a reading. In any but a number's own it
-   * shifts the later cells, which shows by itself unless the last may be empty.
-   */
-  static BitSet splittable(CsvLayout layout) {
-    int[] fields = layout.fields();
-    var columns = new BitSet();
-    boolean shiftsUnseen = false;
-    for (int column = fields.length - 1; column >= 0; column--) {
-      boolean isSensor = (fields[column] & Field.SENSOR.bit()) != 0;
-      columns.set(column, (fields[column] & NUMBERS) != 0 || (shiftsUnseen && !isSensor));
-      shiftsUnseen |= fields[column] != 0 && (fields[fields.length - 1] & ~Field.TAGS) == 0;
-    }
-    return columns;
-  }
-
   /** The cells that every row has. A header's last columns may be missing if they have no name. */
   private int least() {
     return options.columns == null ? layout.named() : layout.fields().length;

@@ -5,6 +5,7 @@ import static io.gridfold.input.Inputs.read;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,10 +38,33 @@ class SavedFilesTest {
     }
     for (String sound :
         List.of(
+            "time,sensor,lat,lon,value,note\n2026-01-05T08:00:00+01:00,17,52.5,13.4,47.5,3",
+            "sensor,row,time,lat,lon,value,note\na,5,1767600000000,52.5,13.4,47.5,3",
+            "sensor,time,lat,lon,road,value,fuel\na,1767600000000,52.5,13.4,A100,47,0.5",
+            "sensor,lat,lon,time,value,fuel\na,52.5,13.4,1767600000000,47,0.5",
+            "sensor,time,lat,lon,satellites,value,note\na,1767600000000,52.5,13.4,7,47,ok",
             "sensor,lat,lon,time,satellites,value\n17,52.5,13.4,1767600000000,7,47",
             "sensor,time,lat,lon,value,satellites,bearing\n17,1767600000000,52.5,13.4,47.5,7,90")) {
       assertEquals(read(CSV, sound), read(CSV, sound + ",\n"));
     }
+    assertEquals(
+        read(CSV, START.replace("a,2", "17,2") + "52.5,13.4,47.5"),
+        read(
+            CSV,
+            "1709625600000,17,52.5,13.4,47.5,3,4,5\n",
+            "columns=time,sensor,lat,lon,value,,..."));
+  }
+
+  /** Expected to fail, so it counts as skipped. It fails once the promise holds. */
+  @Test
+  void orThoseOfAColumnFurtherAway() {
+    String split =
+        "sensor,time,accuracy,height,lat,lon,value,note\na,1767600000000,3,5,34.2,52.5,13.4,47.5,\n";
+    assertThrows(
+        AssertionError.class,
+        () -> assertThrows(BadInputException.class, () -> read(CSV, split)),
+        "the known issue is gone");
+    abort("A known issue: it loads as " + read(CSV, split));
   }
 
   @Test
