@@ -1,6 +1,6 @@
 # A flood's retries starve the queries, or else last long
 
-**Partly fixed.** Queries are no longer refused amid the retries, but they still miss 200 ms. All figures are from the simulation, with seed 1 unless several are given.
+**Partly fixed.** Queries are no longer refused amid the retries, but they still miss 200 ms. The tables are from the simulation, with seed 1 unless several are given.
 
 **Found by** four cases of `CollapsesTest`. With [a late feed after a flood](outage-after-a-flood.md), 7,944 queries were refused, at a p99 of 2.8 s.
 
@@ -37,5 +37,9 @@ A **stall** pauses all nodes for 8 s at half of both limits, which is like four 
 | `aFeedIsHeldOnceItOutgrowsTheMemory` | It waits for the disk. The fourth row refused no query in place of 2,895, but had a p99 of 1,122 ms and 4,557 failed attempts to write |
 
 The [lasting collapses at four times the load](../getting-into-four-times-the-load.md#three-runs-of-a3720bc6-not-held) also waited for the disk, so the last test stands for them. Their runs, with 18 minutes stored, have not been repeated without the made-up searches.
+
+**A short form collapses on real nodes, with memory to spare.** Three cold nodes of two cores got `bench --memory=6g --scale=2 --preload=0s --warm-up=60s --seed=7`. Nearly every query was missed, most with no reply and not 429, and so they were on 915fcda0.
+The feed differed: 915fcda0 stored about 450,000 of its 800,000 rows a second in the 43 s that were seen. With this fix and [that for stopped folding](stopped-folding-stops-the-feed.md) it stored 160,000, and nearly nothing for 25 s.
+These are single runs, and the builds differ by other changes too. **It may be a cost of that fix:** cold folding can now fall behind until memory is full, and searches took 59 ms. That is not traced.
 
 **Tests.** `aLateFeedAfterAFloodCostsNoQuery` is still expected to miss its times, but now fails outright if a query is refused. `FeedShareTest` and `CoreLoadTest` hold the bounds and the measuring.
