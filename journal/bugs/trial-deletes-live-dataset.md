@@ -16,7 +16,10 @@
 
 An independent check pointed out that the voucher knows more than the folders. A folder whose last start its machine's voucher never saw now counts as displaced too (`norIfItRanAtThoseAddressesOnOtherMachines`, which fails without that). A pair with one moved volume and one old disk so waits for the operator.
 
-**What is left.** A pair whose trial ran at its own addresses, and either on its own machines and paths, or before a reboot of machines that keep no [copy of their vouchers](second-start-lets-trial-into-pair.md).
-Every disk and every memory is then as in a pair that ran on and had one disk put back, which must heal with the newer writes. So no rule gets both right, and `norIfTheTrialRanAtThePairsOwnAddresses` is expected to fail. A trial on 0.5.0 sends no such greeting.
+**What is left.** A pair whose trial ran at its own addresses, on its own machines and paths.
+Every disk and every memory is then as in a pair that ran on and had one disk put back, which must heal with the newer writes. So no rule gets both right, and `norIfTheTrialRanAtThePairsOwnAddresses` is expected to fail.
+
+After a reboot of machines that keep no [copy of their vouchers](second-start-lets-trial-into-pair.md), only [the hosts' names](trial-on-other-machines-enters-pair.md) tell of a trial at those addresses.
+It passes if one of its nodes had the live node's host name, or a live host has been renamed since. Ordinary pairs with one old disk look the same, so keeping it out would stop those. A trial on 0.5.0 sends no such greeting.
 
 **Test.** `EarlyTrialTest`, of whose seven cases six fail without the fix. The script holds.

@@ -70,6 +70,7 @@ public final class Admission {
       Context context,
       Contacts contacts,
       String address,
+      String host,
       Remembered remembered,
       List<NodeId> absent,
       Function<BiConsumer<NodeId, ConsensusMessage>, Consensus> raft) {
@@ -79,7 +80,7 @@ public final class Admission {
     cluster = new OwnCluster(context, notices, remembered.clusterId());
     name = new OwnName(context, cluster, notices, address);
     addresses = new Addresses(context, contacts, address, remembered);
-    trials = new TrialWatch(context, addresses, remembered, absent);
+    trials = new TrialWatch(context, addresses, host, remembered, absent);
     fence = new RaftFence(context, cluster, name, remembered.starts(), trials::wrap, raft);
     sightings = new Sightings(context, contacts, cluster, name, addresses, fence::members);
     holders = new NameHolders(context, cluster, this::fromHolder, fence::onHolder);

@@ -78,8 +78,9 @@ public sealed interface IdentityMessage extends Message {
    * @param voters as that folder's ledger has last registered them
    * @param displaced it was given none of the addresses that its folder remembers, or its voucher
    *     shows that the folder has run elsewhere
+   * @param host the name that was given for its machine, or else its host name
    */
-  record FolderGreeting(Greeting greeting, List<NodeInfo> voters, boolean displaced)
+  record FolderGreeting(Greeting greeting, List<NodeInfo> voters, boolean displaced, String host)
       implements IdentityMessage {}
 
   /** Asks a node whether its name was registered so from another folder, after its own ends. */

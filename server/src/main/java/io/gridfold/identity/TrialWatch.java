@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class TrialWatch {
   private final Context context;
   private final Addresses addresses;
+  private final String host;
   private final Admission.Remembered folder;
   private final List<NodeId> absent;
 
@@ -36,9 +37,14 @@ final class TrialWatch {
 
   /** It does not wait for the absent, whom an operator has declared lost. */
   TrialWatch(
-      Context context, Addresses addresses, Admission.Remembered folder, List<NodeId> absent) {
+      Context context,
+      Addresses addresses,
+      String host,
+      Admission.Remembered folder,
+      List<NodeId> absent) {
     this.context = context;
     this.addresses = addresses;
+    this.host = host;
     this.folder = folder;
     this.absent = absent;
   }
@@ -54,7 +60,8 @@ final class TrialWatch {
         greeting,
         map.nodes().stream().filter(node -> voters.contains(node.id())).toList(),
         context.view().registeredAt() == 0
-            && (folder.ranOnAnotherMachine() || !addresses.recognisesAny()));
+            && (folder.ranOnAnotherMachine() || !addresses.recognisesAny()),
+        host);
   }
 
   /** Whether Raft may not yet speak with the sender. Call it for each such greeting. */
@@ -126,7 +133,7 @@ final class TrialWatch {
         offer.displaced()
             && (addresses.recognisesAny() || offer.voters().stream().anyMatch(this::isElsewhere));
     return count
-        >= (offer.voters().size() == 2 && ranElsewhere
+        >= (offer.voters().size() == 2 && (ranElsewhere || wereAllAway(offer))
             ? 1
             : Math.max(2, Voters.majority(offer.voters().size())));
   }
@@ -135,6 +142,22 @@ final class TrialWatch {
     return registration.id().equals(context.self())
         && folder.map().node(context.self()) instanceof NodeInfo own
         && !own.address().equals(registration.address());
+  }
+
+  /**
+   * Whether each voter is on the host that this folder remembers, but has started on another in the
+   * offered ledger. A host name that changes by itself, as a container's does, does not come back.
+   */
+  private boolean wereAllAway(FolderGreeting offer) {
+    return offer.voters().stream()
+        .allMatch(voter ->
+            folder.map().node(voter.id()) instanceof NodeInfo before
+                && hostOf(before).equals(voter.id().equals(context.self()) ? host : offer.host())
+                && !hostOf(before).equals(hostOf(voter)));
+  }
+
+  private static String hostOf(NodeInfo node) {
+    return node.kernel() instanceof NodeInfo.Kernel kernel ? kernel.hostName() : node.machine();
   }
 
   /** A sound folder always has the stamp of its last registration. */

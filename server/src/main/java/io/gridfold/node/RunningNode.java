@@ -97,6 +97,7 @@ final class RunningNode {
             context,
             contacts,
             config.address(),
+            config.machine(),
             remembered,
             config.absent(),
             send -> Consensus.start(env, options, machine, send));

@@ -133,6 +133,44 @@ final class EarlyTrialTest {
     }
   }
 
+  @Test
+  void norIfOnlyTheNamesOfThoseMachinesTell() {
+    var pair = new ForkScene(1, 2);
+    var live = pair.copy(pair.nodes);
+    List<String> machines = pair.nodes.stream().map(Member::machine).toList();
+    moveTo(pair, List.of("x", "y"));
+    pair.restartVotersOn(live);
+    pair.awaitReady(pair.nodes);
+    pair.write(pair.nodes.getFirst(), ForkScene.OTHER);
+    moveTo(pair, machines);
+    pair.restartVotersOn(List.of(live.getFirst(), pair.copy(pair.nodes).getLast()));
+    pair.world.runFor(20 * SECONDS);
+    assertEquals(Optional.empty(), pair.sum(pair.nodes.getFirst()));
+    pair.nodes.getLast().host().crash();
+    pair.nodes.getLast().host().disk().wipe();
+    pair.assertServe(pair.nodes);
+  }
+
+  /** Containers get new names at each start, and one node may return to its former machine. */
+  @ParameterizedTest
+  @CsvSource({"-new, -new", "'', -new", "-new, ''"})
+  void oneOldDiskOfAPairHealsThoughItsMachinesChange(String first, String last) {
+    var pair = new ForkScene(1, 2);
+    var old = pair.copy(pair.nodes);
+    List<String> machines = pair.nodes.stream().map(Member::machine).toList();
+    moveTo(pair, List.of("x", "y"));
+    pair.restartVotersOn(old);
+    pair.awaitReady(pair.nodes);
+    pair.write(pair.nodes.getFirst(), LIVE);
+    moveTo(pair, List.of(machines.getFirst() + first, machines.getLast() + last));
+    pair.restartVotersOn(List.of(old.getFirst(), pair.copy(pair.nodes).getLast()));
+    pair.assertServe(pair.nodes);
+  }
+
+  private static void moveTo(ForkScene scene, List<String> machines) {
+    scene.nodes.forEach(node -> node.setMachine(machines.get(scene.nodes.indexOf(node))));
+  }
+
   /** These are the folders of a pair that ran on, and then had one disk put back. */
   @Test
   @ExpectedToFail("answers from the trial's history")

@@ -86,21 +86,26 @@ public final class Member {
   /** From its next start on, its options name these seeds. */
   public void setSeeds(List<Member> seeds) {
     List<String> addresses = seeds.stream().map(seed -> seed.host.address()).toList();
-    configure(config.share(), new Contacts(contacts().founders(), addresses));
+    configure(machine(), config.share(), new Contacts(contacts().founders(), addresses));
   }
 
   /** From its next start on, it reports this share of its machine. */
   public void setShare(MachineShare share) {
-    configure(share, contacts());
+    configure(machine(), share, contacts());
   }
 
-  private void configure(@Nullable MachineShare share, Contacts contacts) {
+  /** From its next start on, its machine has this name. */
+  public void setMachine(String machine) {
+    configure(machine, config.share(), contacts());
+  }
+
+  private void configure(String machine, @Nullable MachineShare share, Contacts contacts) {
     config =
         new NodeConfig(
             config.self(),
             config.address(),
             config.url(),
-            config.machine(),
+            machine,
             config.kernel(),
             config.zone(),
             config.cores(),
