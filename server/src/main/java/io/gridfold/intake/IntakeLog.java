@@ -9,6 +9,7 @@ import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Feature;
+import io.gridfold.ledger.StreamInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -106,6 +107,16 @@ public final class IntakeLog {
     return files.getOrDefault(path, List.of()).stream()
         .map(Place::key)
         .anyMatch(key -> key.index() < context.cuts().progress(key.stream()).length());
+  }
+
+  /** Whether it has every chunk of the buffer that the ledger places on this node. */
+  public boolean hasItsShare() {
+    return context.cuts().after(0).stream()
+        .flatMap(cut -> cut.chunks().stream())
+        .filter(chunk ->
+            context.map().stream(chunk.key().stream()) instanceof StreamInfo stream
+                && stream.replicas().contains(context.self()))
+        .allMatch(chunk -> has(chunk.key()));
   }
 
   /** Forgets some files that {@link #load} found, which have been moved away since. */

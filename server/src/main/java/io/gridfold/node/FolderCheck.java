@@ -127,7 +127,10 @@ final class FolderCheck {
           doubtfulFiles,
           () ->
               stampKeeper.start(
-                  stamp, found.unnamedFilesBut(doubtfulFiles), () -> then.accept(kept)));
+                  stamp,
+                  found.unnamedFilesBut(doubtfulFiles),
+                  () -> found.stamps().listedFiles() != null || log.hasItsShare(),
+                  () -> then.accept(kept)));
     }
   }
 

@@ -9,6 +9,7 @@ import io.gridfold.node.FolderPart.Note;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Leaves a registered start's stamp alone in every part, keeps the notes recent, and writes again
@@ -33,6 +34,7 @@ final class StampKeeper {
 
   private volatile List<String> warnings = List.of();
   private boolean stamped;
+  private boolean listIsWhole;
 
   StampKeeper(Context context) {
     this.context = context;
@@ -40,14 +42,19 @@ final class StampKeeper {
     reports = new DamageReports(context.env().meters());
   }
 
-  /** Runs the task after the first try, which a full disk may have failed. */
-  void start(long stamp, Map<String, Integer> unnamedFiles, Runnable then) {
+  /**
+   * Runs the task after the first try, which a full disk may have failed. The notes list the
+   * unnamed files only once that list is known to lack none of the node's own.
+   */
+  void start(
+      long stamp, Map<String, Integer> unnamedFiles, BooleanSupplier lacksNone, Runnable then) {
+    listIsWhole = listIsWhole || lacksNone.getAsBoolean();
     var note =
         new Note(
             stamp,
             context.view().chain(),
             context.map().header().nextIds().stream(),
-            context.map().has(Feature.BUFFER_ORIGINS) ? unnamedFiles : null);
+            listIsWhole && context.map().has(Feature.BUFFER_ORIGINS) ? unnamedFiles : null);
     context
         .loop()
         .offload(
@@ -60,7 +67,7 @@ final class StampKeeper {
                   .loop()
                   .schedule(
                       CUT_GAPS_A_TURN * context.view().cutGapNanos(),
-                      () -> start(stamp, unnamedFiles, () -> {}));
+                      () -> start(stamp, unnamedFiles, lacksNone, () -> {}));
             });
   }
 

@@ -105,6 +105,23 @@ final class MixedForksTest {
     assertIsInNoAnswer(MixedForksTest::takeOutItsEntry);
   }
 
+  /** As just after an upgrade, no note lists such files yet. */
+  @Test
+  void butItsOwnIsTakenBackAfterAStartThatMissedIt() {
+    var scene = new ForkScene(1, 1);
+    Member node = scene.nodes.getFirst();
+    scene.restartVotersOn(scene.copy(scene.nodes));
+    scene.write(node, LIVE);
+    node.host().crash();
+    changeLastFile(node, MixedForksTest::takeOutItsEntry);
+    var whole = node.host().disk().snapshot();
+    ForkScene.paths(node, "intake/(chain.*|.*log)").forEach(node.host().disk()::loseFile);
+    scene.world.runFor(10 * SECONDS);
+    assertTrue(scene.stops.toString().contains("missing in intake/"), scene.stops::toString);
+    putBack(node, "intake/.*log", whole, false);
+    scene.assertServe(scene.nodes);
+  }
+
   /** Gives a file the layout of 0.5.0: no first record, and zeros in the end mark. */
   private static void takeOutItsEntry(ByteBuffer file) {
     int headerBytes = 32;
@@ -121,6 +138,13 @@ final class MixedForksTest {
     var scene = new ForkScene(1, 1);
     Member node = scene.nodes.getFirst();
     copyInAnotherForksFile(scene, node);
+    changeLastFile(node, change);
+    scene.world.runFor(10 * SECONDS);
+    assertEquals(scene.due, scene.sum(node).orElse(scene.due), "it mixes the forks");
+    assertTrue(scene.stops.toString().contains(".log' lacks the stamp"), scene.stops::toString);
+  }
+
+  private static void changeLastFile(Member node, Consumer<ByteBuffer> change) {
     node.host()
         .start(env -> {
           String path = LogFile.list(env.disk()).getLast();
@@ -132,9 +156,6 @@ final class MixedForksTest {
           assertEquals(1, LogScan.of(env.disk(), path).places().size());
         });
     node.host().crash();
-    scene.world.runFor(10 * SECONDS);
-    assertEquals(scene.due, scene.sum(node).orElse(scene.due), "it mixes the forks");
-    assertTrue(scene.stops.toString().contains(".log' lacks the stamp"), scene.stops::toString);
   }
 
   private static void copyInAnotherForksFile(ForkScene scene, Member node) {
