@@ -11,6 +11,6 @@
 
 A member of five stays silent. The others can spare its answer, and with it they would wait for any entry that only it has.
 
-**Cost.** None that was seen. By reading, a file system that copies on write has no such room, as [before](two-members-lose-every-byte.md). And the two still wait if the full one's log ends in an entry that both lack.
+**Cost.** None that was seen. By reading, a file system that copies on write has no such room, as [before](two-members-lose-every-byte.md). And the two still wait if the full one's log ends in an entry that both lack, until it has room (`twoServeThoughTheFullOnesLogIsLonger`, expected to fail). No fix of that has been tried. It would have to hand them the entry without leading.
 
-**Test.** `FullDiskRebootTest`, whose three cases fail without the fix. The script holds.
+**Test.** `FullDiskRebootTest.theOtherTwoServeAgain`, whose three cases fail without the fix. The script holds.

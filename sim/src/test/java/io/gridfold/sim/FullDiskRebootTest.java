@@ -4,9 +4,11 @@ import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.consensus.ConsensusMessage;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.Host;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,6 +36,30 @@ final class FullDiskRebootTest {
     filling = false;
     full.disk().makeRoom();
     scene.finish();
+  }
+
+  @Test
+  @ExpectedToFail("they do not serve")
+  void twoServeThoughTheFullOnesLogIsLonger() {
+    var scene = new Scene(1, Scene.oneTile().with("reserveBytes", 1L << 16), 3);
+    Member full = scene.rig.health().inLedger("leader").getFirst();
+    List<Member> sound = scene.nodes().stream().filter(node -> !node.equals(full)).toList();
+    scene.feed(full, 2 * SECONDS);
+    scene.swallow((_, message) -> message instanceof ConsensusMessage);
+    scene.feed(full, 200 * MILLIS);
+    scene.nodes().forEach(node -> node.host().losePower());
+    sound.forEach(scene.rig.cluster()::holdDown);
+    scene.swallow((_, _) -> false);
+    keepFull(scene, full.host());
+    scene.world.runFor(10 * SECONDS);
+    full.host().losePower();
+    sound.forEach(scene.rig.cluster()::release);
+    boolean served =
+        scene.world.runUntil(() -> sound.stream().allMatch(Member::isReady), 30 * SECONDS);
+    filling = false;
+    full.host().disk().makeRoom();
+    scene.finish();
+    assertTrue(served, "they do not serve");
   }
 
   private void keepFull(Scene scene, Host host) {
