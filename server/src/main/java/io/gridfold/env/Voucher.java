@@ -28,9 +28,7 @@ public interface Voucher {
     /** What {@link #LOG} held when the last process that served had ended. */
     SERVED_LOG,
     /** Like {@link #REGISTRATION}, but nothing erases it, and it vouches for nothing. */
-    STARTS,
-    /** The last registration under 0.5.0, and the processes that have since begun an upgrade. */
-    UPGRADE
+    STARTS
   }
 
   /** The numbers that were last written, or none. */
@@ -51,12 +49,9 @@ public interface Voucher {
     erase(Part.SERVED_LOG);
   }
 
-  /** Forgets the served log as far as only a copy on a disk tells of it. This call may block. */
-  default void forgetCopiedLog() {}
-
   /**
-   * Lets {@link Part#STARTS} and {@link Part#UPGRADE} outlast a reboot, if the machine keeps a
-   * copy. This call may block on a disk.
+   * Lets {@link Part#STARTS} outlast a reboot, if the machine keeps a copy. This call may block on
+   * a disk.
    */
   default void copyStarts() {}
 

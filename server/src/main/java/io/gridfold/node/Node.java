@@ -11,7 +11,6 @@ import io.gridfold.identity.Admission;
 import io.gridfold.identity.IdentityMessage;
 import io.gridfold.identity.Start;
 import io.gridfold.intake.IntakeMessage;
-import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerView;
@@ -107,9 +106,8 @@ public final class Node {
     var stamps = new Stamps(env.disk());
     LastStart last =
         ledger.map().node(self) instanceof NodeInfo own
-            ? new LastStart(
-                own.incarnation(), own.bootNonce(), ledger.map().has(Feature.VOTERS_FOLDERS))
-            : new LastStart(0, 0, true);
+            ? new LastStart(own.incarnation(), own.bootNonce())
+            : new LastStart(0, 0);
     return new Recalled(
         new Admission.Remembered(
             readClusterId(),

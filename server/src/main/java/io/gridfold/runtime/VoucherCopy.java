@@ -8,7 +8,6 @@ import io.gridfold.env.Voucher.Part;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -16,7 +15,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -37,8 +35,6 @@ final class VoucherCopy implements Voucher {
   /** Ends the name of a second file, which each start writes before it can be registered. */
   private static final String STARTS = ".starts";
 
-  private static final List<Part> START_PARTS = List.of(Part.STARTS, Part.UPGRADE);
-
   private final Voucher voucher;
   private final Path folder;
   private final String name;
@@ -58,13 +54,8 @@ final class VoucherCopy implements Voucher {
       voucher.write(Part.SERVED_LOG, logOf(served));
       voucher.write(Part.CLUSTER, served[0], served[0]);
     }
-    var in = LongBuffer.wrap(readFile(name + STARTS));
-    for (Part part : in.hasRemaining() ? START_PARTS : List.<Part>of()) {
-      var numbers = new long[(int) in.get()];
-      in.get(numbers);
-      if (voucher.read(part).length == 0) {
-        voucher.write(part, numbers);
-      }
+    if (voucher.read(Part.STARTS).length == 0) {
+      voucher.write(Part.STARTS, readFile(name + STARTS));
     }
     sweep();
   }
@@ -114,12 +105,7 @@ final class VoucherCopy implements Voucher {
 
   @Override
   public synchronized void copyStarts() {
-    LongStream counted =
-        START_PARTS.stream()
-            .map(voucher::read)
-            .flatMapToLong(
-                part -> LongStream.concat(LongStream.of(part.length), LongStream.of(part)));
-    if (!writeFile(name + STARTS, counted)) {
+    if (!writeFile(name + STARTS, LongStream.of(voucher.read(Part.STARTS)))) {
       // Without this start in it, the file would call the folder another machine's.
       deleteFile(name + STARTS);
     }
@@ -145,14 +131,6 @@ final class VoucherCopy implements Voucher {
   @Override
   public synchronized void forgetServedLog() {
     voucher.forgetServedLog();
-    deleteFile(name);
-  }
-
-  @Override
-  public synchronized void forgetCopiedLog() {
-    if (Arrays.equals(logOf(readFile(name)), voucher.read(Part.SERVED_LOG))) {
-      voucher.forgetServedLog();
-    }
     deleteFile(name);
   }
 

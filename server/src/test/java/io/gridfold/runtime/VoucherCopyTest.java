@@ -55,26 +55,10 @@ class VoucherCopyTest {
   void theStartsComeBackThoughNoneHasServed() {
     var copy = new VoucherCopy(Voucher.onHeap(), cache, Path.of("data"), "a");
     copy.write(Part.STARTS, 1, 2, 3);
-    copy.write(Part.UPGRADE, 4, 5);
     copy.copyStarts();
     Voucher next = afterReboot("a");
     assertArrayEquals(new long[] {1, 2, 3}, next.read(Part.STARTS));
-    assertArrayEquals(new long[] {4, 5}, next.read(Part.UPGRADE));
     assertArrayEquals(new long[0], next.read(Part.CLUSTER));
-  }
-
-  @Test
-  void aStaleCopyIsForgottenButNotWhatTheMemoryKnows() {
-    for (long[] inMemory : new long[][] {{}, {8}}) {
-      serve();
-      Voucher next = afterReboot("a");
-      if (inMemory.length > 0) {
-        next.write(Part.SERVED_LOG, inMemory);
-      }
-      new VoucherCopy(next, cache, Path.of("data"), "a").forgetCopiedLog();
-      assertArrayEquals(inMemory, next.read(Part.SERVED_LOG));
-      assertArrayEquals(new long[0], afterReboot("a").read(Part.SERVED_LOG));
-    }
   }
 
   private void serve() {
