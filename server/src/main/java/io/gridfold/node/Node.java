@@ -5,7 +5,6 @@ import io.gridfold.consensus.ConsensusMessage;
 import io.gridfold.control.ControlMessage;
 import io.gridfold.env.Env;
 import io.gridfold.env.Message;
-import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.Admission;
 import io.gridfold.identity.IdentityMessage;
@@ -36,14 +35,14 @@ public final class Node {
   private record Recalled(Admission.Remembered remembered, Stamps stamps) {}
 
   private final Env env;
-  private final NodeId self;
+  private final NodeConfig config;
   private final Function<Recalled, RunningNode> maker;
   private final NodeService service;
   private @Nullable RunningNode running;
 
   public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
     this.env = env;
-    self = config.self();
+    this.config = config;
     maker =
         recalled ->
             new RunningNode(env, config, recalled.remembered, recalled.stamps, tuning, settings);
@@ -105,7 +104,7 @@ public final class Node {
     var ledger = new StoredLedger(env.disk());
     var stamps = new Stamps(env.disk());
     LastStart last =
-        ledger.map().node(self) instanceof NodeInfo own
+        ledger.map().node(config.self()) instanceof NodeInfo own
             ? new LastStart(own.incarnation(), own.bootNonce())
             : new LastStart(0, 0);
     return new Recalled(
