@@ -77,7 +77,10 @@ record EarlierRecords(
     return cluster.aggregate(query).windows().getFirst().count() > 0;
   }
 
-  /** None if the brokers do not give all of these records in time. */
+  /**
+   * None if the brokers do not give all of these records in time. Nor if no partition's very last
+   * record has a place, since the group may have started after all the others.
+   */
   private List<Query> lastPlaces(
       Map<TopicPartition, Position> reached, Brokers brokers, long leastMillis) {
     Map<TopicPartition, String> topicIds = brokers.topicIds();
@@ -95,6 +98,7 @@ record EarlierRecords(
     var bytes = new ByteArrayDeserializer();
     var reader = new RecordReader(dataset, options.apply(target.declaration().tags()));
     var places = new ArrayList<Query>();
+    boolean oneWasStored = false;
     try (var consumer = new KafkaConsumer<>(groupless, bytes, bytes)) {
       consumer.assign(ends.keySet());
       brokers
@@ -106,10 +110,15 @@ record EarlierRecords(
       long deadlineNanos = System.nanoTime() + GroupOffsets.BROKER_TIMEOUT.toNanos();
       while (!ends.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
         for (var record : consumer.poll(POLL)) {
-          if (record.value() != null
-              && record.offset()
-                  < ends.getOrDefault(new TopicPartition(record.topic(), record.partition()), 0L)) {
-            placeOf(record, reader, leastMillis).ifPresent(places::add);
+          long end = ends.getOrDefault(new TopicPartition(record.topic(), record.partition()), 0L);
+          if (record.value() != null && record.offset() < end) {
+            Optional<Query> place = placeOf(record, reader, leastMillis);
+            if (record.offset() == end - 1) {
+              oneWasStored |= place.isPresent();
+              place.ifPresent(places::addFirst);
+            } else {
+              place.ifPresent(places::add);
+            }
           }
         }
         ends.entrySet()
@@ -119,7 +128,7 @@ record EarlierRecords(
             consumer.assignment().stream().filter(one -> !ends.containsKey(one)).toList());
       }
     }
-    return ends.isEmpty() ? places : List.of();
+    return ends.isEmpty() && oneWasStored ? places : List.of();
   }
 
   /**

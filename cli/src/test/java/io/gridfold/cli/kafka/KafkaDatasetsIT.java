@@ -185,6 +185,19 @@ class KafkaDatasetsIT extends KafkaFixture {
     toEnd(live, "lasting").succeeded();
   }
 
+  @Test
+  void anOlderGroupIsNotJudgedByRecordsFromBeforeItsStart() throws Exception {
+    topicOfTrucks("joined");
+    live.write(0, "joined", Samples.csv(0, 1));
+    toEnd(live, "joined", properties("joined", "auto.offset.reset=latest")).succeeded();
+    send("joined", List.of("junk".getBytes(UTF_8)));
+    toEnd(live, "joined", "--keep-going").succeeded();
+    makeOlder("joined");
+    send("joined", 1, 5);
+    toEnd(live, "joined").succeeded();
+    Samples.assertHolds(5, live, 0, "joined");
+  }
+
   private Trucks olderGroupOfDeleted(String name) throws Exception {
     var trucks = topicOfTrucks(name);
     toEnd(live, name).succeeded();
