@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -87,6 +88,11 @@ final class FileReadings implements SavedReadings {
                 && id.equals(catalog.ids().get(name))
             ? Periods.NONE
             : Periods.ALL;
+  }
+
+  @Override
+  public Optional<String> unnotedContent(String dataset) {
+    return sourcesOf(dataset).keySet().stream().findAny();
   }
 
   @Override

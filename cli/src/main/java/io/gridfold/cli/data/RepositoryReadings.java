@@ -18,12 +18,12 @@ import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -211,6 +211,20 @@ final class RepositoryReadings implements SavedReadings {
   }
 
   @Override
+  public Optional<String> unnotedContent(String dataset) {
+    if (!choice.renames()) {
+      return Optional.empty();
+    }
+    List<String> objects =
+        chosen.stream()
+            .filter(one -> choice.takes(one.name()))
+            .flatMap(one -> one.objects().stream())
+            .map(object -> object.key() + "@" + object.keptFromMillis())
+            .toList();
+    return Optional.of(Integer.toHexString(objects.hashCode()));
+  }
+
+  @Override
   public void onTargets(Gridfold cluster, Map<String, String> ids) {
     try {
       note(cluster, ids, chosen, false);
@@ -320,11 +334,8 @@ final class RepositoryReadings implements SavedReadings {
         packer.flush();
         markWhole(marks, last ? 0 : item.object().startMillis());
         if (damaged == 0) {
-          Progress.say(
-              "The data are whole from %s on."
-                  .formatted(
-                      Instant.ofEpochMilli(
-                          Math.max(item.object().startMillis(), choice.times().fromMillis()))));
+          marks.sayLoadedFrom(
+              Math.max(item.object().startMillis(), choice.times().fromMillis()), cluster);
         }
         reportedAtNanos = System.nanoTime();
       }

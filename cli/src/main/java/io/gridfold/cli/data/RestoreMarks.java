@@ -11,6 +11,7 @@ import io.gridfold.reading.Unrestored;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ final class RestoreMarks {
   private final SavedReadings saved;
   private final RestorePlan plan;
   private final RestoreChoice choice;
+  private final AskedTimes asked;
   private final Map<Mark, Periods> missing = new LinkedHashMap<>();
 
   RestoreMarks(Gridfold client, SavedReadings saved, RestorePlan plan, RestoreChoice choice) {
@@ -47,6 +49,7 @@ final class RestoreMarks {
     this.saved = saved;
     this.plan = plan;
     this.choice = choice;
+    asked = new AskedTimes(client, saved);
   }
 
   /** Marks the datasets that exist, but not for the readings that they have had or asked for. */
@@ -75,12 +78,16 @@ final class RestoreMarks {
       return name ->
           catalog.datasets().stream()
               .filter(one -> one.name().equals(name))
-              .flatMap(this::begunBefore)
+              .flatMap(one -> Stream.concat(begunBefore(one), Stream.of(askedBefore(one, catalog))))
               .reduce(unknown.apply(name), Periods::minus);
     } catch (GridfoldException _) {
       // A cluster that has lost readings gives no backup, and may need this restore all the more.
       return _ -> Periods.ALL;
     }
+  }
+
+  private Periods askedBefore(Service.DatasetInfo dataset, Service.Catalog catalog) {
+    return asked.of(dataset.name(), catalog).minus(Periods.of(0, dataset.droppedBeforeMillis()));
   }
 
   /** The times that unfinished runs of this very restore have either loaded or left marked. */
@@ -138,9 +145,13 @@ final class RestoreMarks {
     }
   }
 
-  /** Takes over the marks that it may end, its own among them. */
+  /** Takes over the marks that it may end, its own among them, and notes their times. */
   void adopt(Listing listing) {
     plan.datasets().forEach(dataset -> missing.putAll(ownMarks(listing, dataset)));
+    asked.note(
+        missing.keySet().stream().map(Mark::dataset).distinct().toList(),
+        listing,
+        choice.periods());
   }
 
   private Map<Mark, Periods> ownMarks(Listing listing, String dataset) {
@@ -150,14 +161,15 @@ final class RestoreMarks {
         .bySource()
         .entrySet()
         .stream()
-        .filter(mark ->
-            Stream.of(mark.getKey().split(",", -1))
-                .skip(1)
-                .allMatch(word -> reaches(dataset, word)))
+        .filter(mark -> mayEnd(dataset, mark.getKey()))
         .collect(
             Collectors.toMap(
                 mark -> new Mark(dataset, listing.id(dataset), mark.getKey()),
                 Map.Entry::getValue));
+  }
+
+  private boolean mayEnd(String dataset, String source) {
+    return Stream.of(source.split(",", -1)).skip(1).allMatch(word -> reaches(dataset, word));
   }
 
   private boolean reaches(String dataset, String word) {
@@ -183,6 +195,25 @@ final class RestoreMarks {
       }
       return before.minus(whole);
     });
+  }
+
+  /** Those times are whole unless the cluster or the backup awaits another restore for some. */
+  void sayLoadedFrom(long fromMillis, Listing listing) {
+    Periods loaded = Periods.of(fromMillis, choice.times().toMillis());
+    String line =
+        plan.datasets().stream().allMatch(one -> awaited(one, listing).within(loaded).isEmpty())
+            ? "The data are whole from %s on."
+            : "This backup is loaded from %s on, but some of those times await another restore.";
+    Progress.say(line.formatted(Instant.ofEpochMilli(fromMillis)));
+  }
+
+  private Periods awaited(String dataset, Listing listing) {
+    return Stream.of(listing.unrestored(), plan.unrestored)
+        .flatMap(
+            marks -> marks.getOrDefault(dataset, Unrestored.NONE).bySource().entrySet().stream())
+        .filter(mark -> !mayEnd(dataset, mark.getKey()))
+        .map(Map.Entry::getValue)
+        .reduce(Periods.NONE, Periods::plus);
   }
 
   void sayWhatIsLeft(Listing listing) {

@@ -5,6 +5,7 @@ import io.gridfold.client.Gridfold;
 import io.gridfold.reading.Periods;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** What a restore reads: the chosen readings of a single file, or of a repository. */
@@ -25,6 +26,9 @@ interface SavedReadings {
    * had before.
    */
   Function<String, Periods> newTo(String cluster, Service.Catalog catalog) throws IOException;
+
+  /** A word for a dataset's readings of all times, unless a repository notes their restores. */
+  Optional<String> unnotedContent(String dataset);
 
   /** Hears which datasets of which cluster are about to be filled. */
   default void onTargets(Gridfold cluster, Map<String, String> ids) {}

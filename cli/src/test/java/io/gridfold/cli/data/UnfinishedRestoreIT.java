@@ -1,6 +1,7 @@
 package io.gridfold.cli.data;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -166,6 +167,35 @@ class UnfinishedRestoreIT {
             "sensor,time,lat,lon,value,heading\nz,2020-01-02T00:00:00.000Z,48.5,11.4,1,5\n");
     Gridfold.run("import", "--dataset=plain", file, "--url", cluster.urls()).succeeded();
     assertEquals(1, cluster.totals(0, "plain").get("count").asInt());
+  }
+
+  @Test
+  void aFinishedCopyStaysOpenButItsNamesakeDoesNot() throws Exception {
+    Object[] restore = {"restore", repository, "--as=back", "--merge", "--url", cluster.urls()};
+    Gridfold.run(restore).succeeded();
+    Files.move(repository.resolve("readings"), dir.resolve("away"));
+    assertEquals(1, Gridfold.run(restore).status());
+    assertEquals(3, cluster.totals(0, "back").get("count").asInt());
+
+    Gridfold.run("delete", "back", "--yes", "--url", cluster.urls()).succeeded();
+    cluster.write(0, "back", Samples.csv(0, 1));
+    assertEquals(1, Gridfold.run(restore).status());
+    assertRefuses(cluster, "back");
+  }
+
+  @Test
+  void timesThatTheBackupItselfLacksAreNotCalledWhole() throws Exception {
+    Files.delete(secondObject());
+    assertEquals(
+        1, Gridfold.run("restore", repository, "--as=half", "--url", cluster.urls()).status());
+    Path second = dir.resolve("second");
+    Gridfold.run("backup", "--to", second, "--url", cluster.urls()).succeeded();
+    String said =
+        Gridfold.run("restore", second, "--dataset=half", "--as=back", "--url", cluster.urls())
+            .err();
+    assertFalse(said.contains("are whole from 2020"), said);
+    assertTrue(said.contains("are whole from"), said);
+    assertTrue(said.contains("is loaded from 2020-01-01T00:00:00Z on"), said);
   }
 
   @Test
