@@ -26,7 +26,7 @@ A **stall** pauses all nodes for 8 s at half of both limits, which is like four 
 | all builds count, for any flow | | none; 620 | 47, 42 | 6,636 |
 | **kept:** builds count, within bounds | 372 | none; 469, 1,051, 564 | under 60 | 6,274 |
 
-**Cost.** The retries take some 5 to 10 s longer.
+**Cost.** The retries take some 5 to 10 s longer. In a lasting overload the feed gets less than half as far, as the last table shows.
 
 ## What is left
 
@@ -39,7 +39,15 @@ A **stall** pauses all nodes for 8 s at half of both limits, which is like four 
 The [lasting collapses at four times the load](../getting-into-four-times-the-load.md#three-runs-of-a3720bc6-not-held) also waited for the disk, so the last test stands for them. Their runs, with 18 minutes stored, have not been repeated without the made-up searches.
 
 **A short form collapses on real nodes, with memory to spare.** Three cold nodes of two cores got `bench --memory=6g --scale=2 --preload=0s --warm-up=60s --seed=7`. Nearly every query was missed, most with no reply and not 429, and so they were on 915fcda0.
-The feed differed: 915fcda0 stored about 450,000 of its 800,000 rows a second in the 43 s that were seen. With this fix and [that for stopped folding](stopped-folding-stops-the-feed.md) it stored 160,000, and nearly nothing for 25 s.
-These are single runs, and the builds differ by other changes too. **It may be a cost of that fix:** cold folding can now fall behind until memory is full, and searches took 59 ms. That is not traced.
+Alternating runs on a quiet machine, with `--warm-up=45s --duration=20s`, show that **the fixes move this collapse from the queries to the feed.** Neither build holds the load, and the generator was late in every run.
+One more run of each gave no figures in time. The builds also differ by [the fix for stopped folding](stopped-folding-stops-the-feed.md), and which fix does this is not traced.
+
+| | queries answered, of 4,000 a second | rows stored, of 800,000 a second | attempts to write refused |
+| --- | --- | --- | --- |
+| before (915fcda0) | 116; 104 | 930,000; 810,000 | 43,932; 48,746 |
+| after (1dd4bbdc) | 2,510; 3,940 | 333,000; 385,000 | 96,551; 91,280 |
+
+Cold nodes of four cores got the usual load beside those runs. After the warm-up both builds held it, with no answer wrong or over 200 ms.
+During it, 4,330 and 181 attempts to write were refused before the fixes, and 12,465, 175 and 54 after them. The first of those three also missed 750 queries.
 
 **Tests.** `aLateFeedAfterAFloodCostsNoQuery` is still expected to miss its times, but now fails outright if a query is refused. `FeedShareTest` and `CoreLoadTest` hold the bounds and the measuring.

@@ -22,7 +22,7 @@ These are single runs of `bench --drill=backlog` under the full load, on nodes o
 The slow requests of the last two came when folding went on. Until then the queries' p99 was mostly under 60 ms in the second. None of the three had the bound between measurements.
 
 **Open.** The whole script then ran once with the final code, on three cores a node and one for the generator, which was late. With 13 million rows unfolded nothing was refused or wrong, and the worst query took 238 ms.
-But one over 200 ms came 11.9 s after folding went on, and the worst acknowledgement took 1.5 s. So the target of 3 s is not shown, and the script stays a known issue until it holds on its 20 cores.
+But one over 200 ms came 11.9 s after folding went on, and the worst acknowledgement took 1.5 s. So the target of 3 s is not shown, and `slow-after-merge-lag`, which has that half, stays a known issue until it holds on its 20 cores.
 
 **Cost.** While folding lags, searches take two or three times as long. The tails can fill their share with unfolded rows, as they could with late ones.
 

@@ -109,8 +109,14 @@ export const change = (method, path, body = null, headers = {}) =>
   });
 
 /** @type {(dataset: string, rows: string, header?: string) => Promise<void>} */
-export const write = (dataset, rows, header = HEADER) =>
-  change("POST", `${dataset}/readings`, header + rows, { "Content-Type": "text/csv" });
+export async function write(dataset, rows, header = HEADER) {
+  const reply = await fetch(`${url}/v1/datasets/${dataset}/readings`, {
+    method: "POST",
+    headers: { "Content-Type": "text/csv" },
+    body: header + rows,
+  });
+  assert.equal(reply.status, 200, await reply.text());
+}
 
 /**
  * Declares a heading and a class, and writes rows that have them after their sensor and value.

@@ -140,9 +140,10 @@ class StartCacheIT {
         .toList();
   }
 
+  /** All but the folder in which each start notes itself. */
   private List<Path> files() throws IOException {
     try (var files = Files.list(caches)) {
-      return files.toList();
+      return files.filter(file -> !file.endsWith("vouchers")).toList();
     }
   }
 }
