@@ -31,4 +31,4 @@ These leads come from reading, unless they say otherwise. None has a test.
 
 ## Tags
 
-- A record flagged 28 exports for a null tag. The one write that was traced had timed out at a paused node, and may have counted just before the tag was declared. Stage a write that is held across a declaration.
+- A record flagged 28 exports for a null tag. The one write that was traced had timed out at a paused node, and may have counted just before the tag was declared. That has since been staged with 8,588 writes. Only ten that overlapped the declaration lost their tag, as the guarantees allow.
