@@ -10,9 +10,17 @@ import java.time.Duration;
  * @param timeout how long a request's head may take, and how long its body may stall
  * @param replyTimeout how long a client may take to read a reply, or one page of a stream
  * @param idle how long a connection stays open between requests
+ * @param sockets the most that are open: the connections, those in excess, and those that close
+ * @param closeWait how long requests in flight may take once the listener has closed
  */
 record HttpLimits(
-    int connections, int watches, Duration timeout, Duration replyTimeout, Duration idle) {
+    int connections,
+    int watches,
+    Duration timeout,
+    Duration replyTimeout,
+    Duration idle,
+    int sockets,
+    Duration closeWait) {
   static final int LINE_BYTES = 8192;
   static final int HEADER_BYTES = 16_384;
   static final int HEADER_LINES = 128;
@@ -49,6 +57,20 @@ record HttpLimits(
 
   /** The least limit on open files at which clients' sockets fit in half of them. */
   private static final int LEAST_FILES = 1024;
+
+  /** The service answers within 5 seconds, so requests in flight end within this. */
+  private static final Duration CLOSE_WAIT = Duration.ofSeconds(6);
+
+  HttpLimits(int connections, int watches, Duration timeout, Duration replyTimeout, Duration idle) {
+    this(
+        connections,
+        watches,
+        timeout,
+        replyTimeout,
+        idle,
+        connections + 2 * EXCESS_CONNECTIONS,
+        CLOSE_WAIT);
+  }
 
   /** The limits of this process. */
   static HttpLimits forMemory(long memoryBytes) {
@@ -88,9 +110,10 @@ record HttpLimits(
         Duration.ofMinutes(5));
   }
 
-  /** The most that are open: the connections, those in excess, and as many that are closing. */
-  int sockets() {
-    return connections + 2 * EXCESS_CONNECTIONS;
+  /** A rehearsal's sockets come out of the node's own half of the files, and it needs only one. */
+  HttpLimits forRehearsal() {
+    int few = 8;
+    return new HttpLimits(few, few / 2, timeout, replyTimeout, idle, few, Duration.ZERO);
   }
 
   String describeFull() {

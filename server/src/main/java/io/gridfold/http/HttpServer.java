@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP listener. Any thread but the event loops may start and close it. */
 public final class HttpServer implements AutoCloseable {
-  /** The service answers within 5 seconds, so requests in flight end within this. */
-  private static final int CLOSE_SECONDS = 6;
-
   /** A busy loop looks at its listener seldom, just when clients open more connections. */
   private static final int ACCEPTS_AT_ONCE = 256;
 
@@ -40,6 +37,13 @@ public final class HttpServer implements AutoCloseable {
     return new HttpServer(settings, service, HttpLimits.forMemory(settings.memoryBytes()));
   }
 
+  /** Starts a listener for the node's own requests. It takes few sockets, and closes at once. */
+  public static HttpServer startForRehearsal(HttpSettings settings, Service service)
+      throws IOException {
+    HttpLimits limits = HttpLimits.forMemory(settings.memoryBytes()).forRehearsal();
+    return new HttpServer(settings, service, limits);
+  }
+
   HttpServer(HttpSettings settings, Service service, HttpLimits limits) throws IOException {
     var address = new InetSocketAddress(InetAddress.getByName(settings.host()), settings.port());
     shared = new Shared(settings, settings.meters(), limits, service);
@@ -49,6 +53,7 @@ public final class HttpServer implements AutoCloseable {
     service.onTokens(settings.tokens().digest());
     var router = new Router(authenticator, Routes.of(settings, service, shared));
     boolean inTurn = settings.tls() != null && limits.hasFilesForLines();
+    int acceptsAtOnce = Math.min(ACCEPTS_AT_ONCE, limits.sockets());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(settings.loops())
@@ -58,7 +63,7 @@ public final class HttpServer implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 inTurn
                     ? new Greetings.AcceptAll()
-                    : new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
+                    : new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(acceptsAtOnce))
             .handler(inTurn ? new Greetings(shared) : new SocketLimit(shared))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
@@ -148,7 +153,7 @@ public final class HttpServer implements AutoCloseable {
     listener.close().awaitUninterruptibly();
     var closed = clients.newCloseFuture();
     tellClients(Connection.Event.SHUTDOWN);
-    closed.awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
+    closed.awaitUninterruptibly(shared.limits.closeWait().toMillis());
     clients.close().awaitUninterruptibly();
     summaries.cancel(false);
     sumUp();

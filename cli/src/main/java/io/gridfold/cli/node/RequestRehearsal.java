@@ -76,7 +76,7 @@ final class RequestRehearsal {
             MEMORY_BYTES,
             null);
     var requests = new MadeUpRequests(1, () -> 1);
-    try (var server = HttpServer.start(settings, MadeUpService.create())) {
+    try (var server = HttpServer.startForRehearsal(settings, MadeUpService.create())) {
       for (int round = 0; round < ROUNDS; round++) {
         send(server, requests.write());
         for (int query = 0; query < QUERIES_A_ROUND; query++) {
