@@ -288,9 +288,9 @@ final class StatusBuilder {
             heartbeats.last(node) instanceof Heartbeat beat
                 && !beat.ready()
                 && beat.holdings().mergeLagNanos() > FAR_BEHIND_SECONDS * Tuning.SECONDS,
-        "These nodes are still catching up, and are over "
+        "These nodes are still catching up after more than "
             + FAR_BEHIND_SECONDS
-            + " s behind: %s. If their merge lag does not fall, their cores or disks are too busy.");
+            + " s: %s. They may have missed much, or their cores, disks or network may be slow.");
   }
 
   private List<String> checking() {
