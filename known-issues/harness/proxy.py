@@ -11,14 +11,14 @@ from .trial import CONTROL, HOME, Verdict, require, spawn
 PROXY = address(99)
 
 
-def start_nginx(cluster: Cluster) -> None:
-    """One worker with Debian's 768 connections. It logs each request's tries to the cluster's folder."""
+def start_nginx(cluster: Cluster, connections: int = 768) -> None:
+    """One worker, by default with as many connections as Debian's. It logs each request's tries to the cluster's folder."""
     folder = cluster.folder
     shipped = (HOME / "deploy/nginx.conf").read_text().replace("127.0.0.1:8080", f"{PROXY}:{PORT}")
     shipped = re.sub(r"127\.0\.0\.1:840(\d)", lambda found: f"{cluster.nodes[int(found[1])].host}:{PORT}", shipped)
     temporary = "".join(f"{kind}_temp_path {folder}/{kind};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     (folder / "nginx.conf").write_text(
-        f"daemon off; master_process off; pid {folder}/pid; events {{ worker_connections 768; }} http {{ {temporary}"
+        f"daemon off; master_process off; pid {folder}/pid; events {{ worker_connections {connections}; }} http {{ {temporary}"
         " log_format tries '$request_method $upstream_addr $upstream_status after $request_time s';"
         f" access_log {folder}/tries tries;\n{shipped} }}")
     spawn(["nginx", "-e", "stderr", "-c", folder / "nginx.conf"], folder / "nginx.log")

@@ -318,6 +318,37 @@ class ProxyTest {
     }
   }
 
+  /** The unready node would get whatever overflows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWatchDoesNotCountAmongThem(boolean posted) throws Exception {
+    try (var unready = new TestNode()) {
+      unready.server.setObstacle("unready");
+      startProxy(
+          Files.readString(Path.of("../deploy/nginx.conf"))
+              .replace("127.0.0.1:8400", "127.0.0.1:" + unready.server.port())
+              .replace("timeout 8s", "timeout 1m")
+              .replaceAll("conns=\\d+", "conns=1"));
+      node.write(ROW).ok();
+      String path = SPEED + "/watch?window=5m";
+      Process watch = (posted ? curl(path, "--json", REGION) : curl(path)).start();
+      try {
+        assertTrue(watch.inputReader(StandardCharsets.UTF_8).readLine().contains("4.25"));
+        assertEquals("200", status("GET", "/readyz"));
+      } finally {
+        watch.destroy();
+      }
+    }
+  }
+
+  @Test
+  void aStreamGoesOnFromASilentNode() throws Exception {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      startProxyBefore(paused);
+      assertEquals("200", status("GET", SPEED + "/readings", "-m", "30"));
+    }
+  }
+
   @Test
   void aPostedQueryGoesOnFromASilentNode() throws Exception {
     try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
