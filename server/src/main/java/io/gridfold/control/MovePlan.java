@@ -83,7 +83,7 @@ final class MovePlan {
 
   /**
    * Whether a node that stays would spread these replicas further, even if it is away just now. One
-   * that has no room for the tile counts for its machine, but not for its zone.
+   * that has no room for the tile counts for its machine, but not for its zone, even if incoming.
    */
   boolean couldSpreadFurther(Tile tile, List<NodeId> replicas) {
     int spread = placement.spread(replicas);
@@ -92,7 +92,7 @@ final class MovePlan {
     }
     Predicate<NodeId> canHold =
         node ->
-            tile.isHeldBy(node)
+            tile.replicas().contains(node)
                 || placement.hasRoomFor(node, tile, Placement.RESERVES_AFTER_REPAIR);
     return placement.machines(replicas) < Math.min(placement.machines(nodes), Placement.COPIES)
         || spread < placement.spread(nodes.stream().filter(canHold).toList());

@@ -113,6 +113,34 @@ class TwoFullDisksTest {
   }
 
   @Test
+  void soItDoesIfTheRoomGoesOnceTheCopyIsPlanned() {
+    scene = new Scene(Rig.start(new World(1), SETTINGS, 3, 3, machine -> zoneOf("abcab", machine)));
+    Member leaver = scene.nodes().getFirst();
+    Member gateway = scene.nodes().getLast();
+    scene.write(gateway, scene.newReadings(2_000));
+    scene.awaitTrim();
+    Member mate = scene.rig.cluster().join("m3", List.of(gateway.host().id()));
+    scene.rig.cluster().join("m4", List.of(gateway.host().id()));
+    scene.world.runFor(10 * SECONDS);
+    assertFalse(scene.replicas().contains(mate));
+    mate.host().pause();
+    scene.rig.insist("a drain", outcome -> scene.rig.client().drain(gateway, leaver, outcome));
+    scene.rig.health().await(() -> !incoming().isEmpty(), "no copy is planned");
+    keepAt(mate.host(), RESERVE_BYTES + 20_000);
+    mate.host().resume();
+    scene.rig.health().await(() -> scene.rig.health().shows(leaver, "drained"), "the drain waits");
+    assertEquals(3, scene.status().tiles().getFirst().healthy().size());
+    assertFalse(scene.replicas().contains(mate));
+    assertEquals(List.of(), incoming());
+    scene.export(gateway);
+    assertTrue(scene.rig.history().check().exact() > 0);
+  }
+
+  private List<String> incoming() {
+    return scene.status().tiles().getFirst().incoming();
+  }
+
+  @Test
   void besideAFullZoneNoWriteIsAcknowledgedWithinOne() {
     scene = new Scene(Rig.start(new World(1), SETTINGS, 4, 4, machine -> zoneOf("abcc", machine)));
     Member gateway = scene.nodes().getLast();
