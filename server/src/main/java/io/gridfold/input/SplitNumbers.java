@@ -24,12 +24,16 @@ final class SplitNumbers {
   }
 
   void add(int fields, char[] text, int from, int until, boolean quoted) {
+    int first = from;
+    while (first < until && text[first] == ' ') {
+      first++;
+    }
     // The field's own number would come next.
-    found |= mayBeShifted && from < until && (Times.isDigit(text[from]) || text[from] == '-');
+    found |= mayBeShifted && first < until && "0123456789+-.".indexOf(text[first]) >= 0;
     boolean halves = firstHalf != NO_HALF && !quoted && mayEnd(text, from, until);
     found |= halves && (firstHalf & NUMBERS) != 0;
     mayBeShifted = halves && (fields & NUMBERS) != 0;
-    firstHalf = !quoted && mayBegin(fields, text, from, until) ? fields : NO_HALF;
+    firstHalf = !quoted && mayBegin(fields, text, first, until) ? fields : NO_HALF;
   }
 
   boolean found() {

@@ -28,6 +28,8 @@ class SavedFilesTest {
   void soMayThoseOfATimeOrAnUnreadColumnIfTheLastOneMayBeEmpty() {
     for (String split :
         List.of(
+            "sensor, time, lat, lon, range, value, note\na, 1767600000000, 52.5, 13.4, 3,5, 47.5,\n",
+            "sensor,time,lat,lon,range,value,note\na,1767600000000,52.5,13.4,3,5,+47.5,\n",
             "sensor,lat,lon,time,value,note\na,52.5,13.4,2026-01-05 08:00:00,250,47.5,\n",
             "sensor,time,lat,lon,odometer,value,note\na,2026-01-05,52.5,13.4,12,345,47.5,\n",
             "sensor,time,accuracy,lat,lon,value,note\na,2026-01-05T08:00Z,3,5,52.5,13.4,47.5,\n")) {
