@@ -22,7 +22,7 @@ public final class Backup {
    * releases pass over: each dataset's first cut and its last with an accepted loss, the text of
    * its unrestored times with a 32-bit length, and that of its quantity with a 16-bit length; the
    * number of restores' notes, and each with a 16-bit length; and in a whole backup, the body of a
-   * {@link #PART}.
+   * {@link #PART}. A recovered file adds all but that body, if it has such times or a quantity.
    */
   static final byte CATALOG = 'C';
 

@@ -69,7 +69,7 @@ public final class BackupReader {
       var body = ByteBuffer.wrap(first.body());
       var read = readCatalog(body, version == Backup.TAGGED_VERSION);
       var origin = part ? ByteBuffer.wrap(ids.body()) : body;
-      catalog = part || origin.hasRemaining() ? withIds(read, body, origin) : read;
+      catalog = part || origin.hasRemaining() ? withRest(read, body, origin, part) : read;
     } catch (BufferUnderflowException e) {
       throw damaged("its catalog ends early");
     }
@@ -129,7 +129,8 @@ public final class BackupReader {
     return new Service.Catalog(cut, List.copyOf(datasets));
   }
 
-  private static Service.Catalog withIds(Service.Catalog read, ByteBuffer events, ByteBuffer body) {
+  private static Service.Catalog withRest(
+      Service.Catalog read, ByteBuffer events, ByteBuffer body, boolean part) {
     var births = new HashMap<String, Long>();
     var quantities = new HashMap<String, String>();
     var lostAt = new HashMap<String, Long>();
@@ -146,13 +147,17 @@ public final class BackupReader {
         origins.add(text(events, events.getChar()));
       }
     }
+    // A file from 'recover' ends here: it is of no one history, and so has no ids.
+    boolean hasIds = part || body.hasRemaining();
     var ids = new HashMap<String, Integer>();
     var datasets = new ArrayList<Service.DatasetInfo>();
     for (Service.DatasetInfo one : read.datasets()) {
-      ids.put(one.name(), body.getInt());
       var fallen = new HashMap<Integer, Long>();
-      for (int left = body.getInt(); left > 0; left--) {
-        fallen.put(body.getInt(), body.getLong());
+      if (hasIds) {
+        ids.put(one.name(), body.getInt());
+        for (int left = body.getInt(); left > 0; left--) {
+          fallen.put(body.getInt(), body.getLong());
+        }
       }
       datasets.add(
           new Service.DatasetInfo(

@@ -51,11 +51,17 @@ public final class BackupWriter {
       out.writeBytes(seal(frame(Backup.PART, origin.remaining()).put(origin)));
     }
     boolean isOfNode = !catalog.writers().isEmpty();
-    ByteBuffer events = isOfNode ? lossesAndRestores() : ByteBuffer.allocate(0);
+    boolean hasEvents = isOfNode || catalog.datasets().stream().anyMatch(BackupWriter::passesOn);
+    ByteBuffer events = hasEvents ? lossesAndRestores() : ByteBuffer.allocate(0);
     ByteBuffer tail = isOfNode && !part ? origin : ByteBuffer.allocate(0);
     int length = body.position() + events.remaining() + tail.remaining();
     out.writeBytes(seal(frame(Backup.CATALOG, length).put(body.flip()).put(events).put(tail)));
     return out.toByteArray();
+  }
+
+  /** Whether a restore needs more of the dataset than its name, retention and tags. */
+  private static boolean passesOn(Service.DatasetInfo dataset) {
+    return !dataset.unrestored().all().isEmpty() || !dataset.quantity().isEmpty();
   }
 
   private ByteBuffer lossesAndRestores() {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import io.gridfold.api.Service;
+import io.gridfold.input.BackupReader;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Unrestored;
@@ -64,13 +65,36 @@ class BackupFileTest {
     assertTrue(said.contains("was replaced"), said);
   }
 
+  /** As that of 'recover', the catalog has neither ids nor writers. */
+  @Test
+  void aRecoveredOneKeepsUnfinishedRestoresAndQuantities() throws IOException {
+    var marks = Unrestored.parse("a=100-200;b=300-400");
+    for (var dataset :
+        List.of(
+            new Service.DatasetInfo("x", 0, 0, Tags.NONE, Map.of(), marks, 0, ""),
+            new Service.DatasetInfo("x", 0, 0, Tags.NONE, Map.of(), Unrestored.NONE, 0, "speed"))) {
+      var recovered = new Service.Catalog(10, List.of(dataset));
+      Files.write(file, stream(recovered));
+      RestorePlan plan =
+          new FileReadings(file, new RestoreChoice())
+              .plan(catalog -> new RestorePlan(catalog, Map.of(), false, true, 0));
+      assertEquals(Map.of("x", dataset.unrestored()), plan.unrestored);
+      assertEquals(Map.of("x", dataset.quantity()), plan.quantities);
+      try (var in = Files.newInputStream(file)) {
+        assertEquals(Map.of(), new BackupReader(in).catalog().ids());
+      }
+    }
+  }
+
   private static byte[] stream(long cut, long lostAt) {
     var dataset =
         new Service.DatasetInfo(
             "speed", 0, 0, Tags.parse("class:car"), Map.of(), Unrestored.NONE, lostAt, "");
-    var writer =
-        new BackupWriter(
-            new Service.Catalog(cut, List.of(dataset), Map.of("speed", 1), Map.of(1L, 7L)));
+    return stream(new Service.Catalog(cut, List.of(dataset), Map.of("speed", 1), Map.of(1L, 7L)));
+  }
+
+  private static byte[] stream(Service.Catalog catalog) {
+    var writer = new BackupWriter(catalog);
     var out = new ByteArrayOutputStream();
     out.writeBytes(writer.start());
     out.writeBytes(writer.end());
