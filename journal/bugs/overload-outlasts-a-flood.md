@@ -1,6 +1,6 @@
 # A flood's retries starve the queries, or else last long
 
-**Partly fixed.** Queries are no longer refused amid the retries, but they still miss 200 ms. The tables are from the simulation, with seed 1 unless several are given.
+**Open. The fix below (386f061c) was undone:** together with later changes it kept the retries going for 68 s, where `theLoadIsHeldTenSecondsAfterTwoFloodsAreStored` allows 60. The tables are from the simulation, with seed 1 unless several are given.
 
 **Found by** four cases of `CollapsesTest`. With [a late feed after a flood](outage-after-a-flood.md), 7,944 queries were refused, at a p99 of 2.8 s.
 
@@ -24,7 +24,7 @@ A **stall** pauses all nodes for 8 s at half of both limits, which is like four 
 | most, at a sixth once the wait is 80 ms | | none; 727, 693 | 43 | 15,146, and **not level after 50 s** |
 | client loops at the feed's priority | 253 | none; 1,564 | | |
 | all builds count, for any flow | | none; 620 | 47, 42 | 6,636 |
-| **kept:** builds count, within bounds | 372 | none; 469, 1,051, 564 | under 60 | 6,274 |
+| **the fix:** builds count, within bounds | 372 | none; 469, 1,051, 564 | under 60 | 6,274 |
 
 **Cost.** The retries take some 5 to 10 s longer. In a lasting overload the feed gets less than half as far, as the last table shows.
 
@@ -40,7 +40,7 @@ The [lasting collapses at four times the load](../getting-into-four-times-the-lo
 
 **A short form collapses on real nodes, with memory to spare.** Three cold nodes of two cores got `bench --memory=6g --scale=2 --preload=0s --warm-up=60s --seed=7`. Nearly every query was missed, most with no reply and not 429, and so they were on 915fcda0.
 Alternating runs on a quiet machine, with `--warm-up=45s --duration=20s`, show that **the fixes move this collapse from the queries to the feed.** Neither build holds the load, and the generator was late in every run.
-One more run of each gave no figures in time. The builds also differ by [the fix for stopped folding](stopped-folding-stops-the-feed.md), and which fix does this is not traced.
+One more run of each gave no figures in time. The builds also differ by [the fix for stopped folding](stopped-folding-stops-the-feed.md), and which fix does this is not traced. The runs were not repeated after the undoing.
 
 | | queries answered, of 4,000 a second | rows stored, of 800,000 a second | attempts to write refused |
 | --- | --- | --- | --- |
@@ -50,4 +50,4 @@ One more run of each gave no figures in time. The builds also differ by [the fix
 Cold nodes of four cores got the usual load beside those runs. After the warm-up both builds held it, with no answer wrong or over 200 ms.
 During it, 4,330 and 181 attempts to write were refused before the fixes, and 12,465, 175 and 54 after them. The first of those three also missed 750 queries.
 
-**Tests.** `aLateFeedAfterAFloodCostsNoQuery` is still expected to miss its times, but now fails outright if a query is refused. `FeedShareTest` and `CoreLoadTest` hold the bounds and the measuring.
+**Tests.** The four cases above are expected to fail.

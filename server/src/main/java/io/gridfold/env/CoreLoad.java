@@ -3,7 +3,6 @@ package io.gridfold.env;
 import static io.gridfold.env.Tuning.MILLIS;
 
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -34,7 +33,6 @@ public final class CoreLoad {
   private final FadingMean byteRate = new FadingMean(RATE_SPAN_NANOS);
   private final FadingMean meanByteRate = new FadingMean(COST_SPAN_NANOS);
   private final FadingMean meanCores = new FadingMean(COST_SPAN_NANOS);
-  private final FadingMean meanBuildCores = new FadingMean(COST_SPAN_NANOS);
   private long chargedAtNanos;
   private volatile long fadedAtNanos;
   private volatile long refusedAtNanos;
@@ -85,49 +83,26 @@ public final class CoreLoad {
 
   /** Runs tasks on a pool, and counts their CPU time as the feed's. */
   public Executor asFeed(Executor pool) {
-    return timed(pool, cpuNanos -> chargeFeed(0, cpuNanos));
-  }
-
-  /** The same for the stores' builds. */
-  public Executor asBuilds(Executor pool) {
-    return timed(pool, cpuNanos -> charge(0, 0, cpuNanos));
-  }
-
-  private Executor timed(Executor pool, LongConsumer onCpuNanos) {
     return task ->
         pool.execute(() -> {
           long beforeNanos = cpuClock.getAsLong();
           task.run();
-          onCpuNanos.accept(cpuClock.getAsLong() - beforeNanos);
+          chargeFeed(0, cpuClock.getAsLong() - beforeNanos);
         });
   }
 
   /** Counts bytes of rows that are being applied, and CPU time that rows have taken. */
-  public void chargeFeed(long bytes, long cpuNanos) {
-    charge(bytes, cpuNanos, 0);
-  }
-
-  private synchronized void charge(long bytes, long cpuNanos, long buildNanos) {
+  public synchronized void chargeFeed(long bytes, long cpuNanos) {
     double nanos = (double) Math.max(1, clock.getAsLong() - chargedAtNanos);
     chargedAtNanos += (long) nanos;
     byteRate.add((double) bytes / nanos, nanos);
     meanByteRate.add((double) bytes / nanos, nanos);
     meanCores.add((double) cpuNanos / nanos, nanos);
-    meanBuildCores.add((double) buildNanos / nanos, nanos);
   }
 
   /** The cores that it takes to apply and fold rows as fast as they now come. */
-  public double feedCores() {
-    return atPresentRate(meanCores);
-  }
-
-  /** The same for builds. */
-  public double buildCores() {
-    return atPresentRate(meanBuildCores);
-  }
-
-  private synchronized double atPresentRate(FadingMean cores) {
+  public synchronized double feedCores() {
     chargeFeed(0, 0);
-    return meanByteRate.get() > 0 ? cores.get() * byteRate.get() / meanByteRate.get() : 0;
+    return meanByteRate.get() > 0 ? meanCores.get() * byteRate.get() / meanByteRate.get() : 0;
   }
 }

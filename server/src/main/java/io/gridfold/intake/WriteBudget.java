@@ -10,8 +10,8 @@ import io.gridfold.intake.Flow.Urgency;
  *
  * @param fill how far folding or sealing has fallen behind. At 1 there is no room for any write
  * @param waitNanos how long small queries wait for a core
- * @param feedShare the share of the cores that the feed needs, by {@link #shareOf}. It is about two
- *     fifths of a row's cost, whose rest shares threads with queries
+ * @param feedShare the share of the cores that applying and folding need. They are about two fifths
+ *     of a row's cost, whose rest comes in waves or shares threads with queries
  * @param refusesQueries whether it has lately refused one. Queries that are too many or too dear
  *     wait whatever the feed does, so live writes then give up nothing for them
  */
@@ -24,16 +24,6 @@ public record WriteBudget(double fill, long waitNanos, double feedShare, boolean
 
   /** The same for one that is more than the cluster takes, and so is refused in part anyway. */
   private static final double FLOOD_SHARE = 1.0 / 4;
-
-  /**
-   * The feed's share, from those of applying and folding and of the stores' builds. Rows that are
-   * sent again long after a refusal are built and not folded, so an overloaded flow must count its
-   * builds. Some are of older rows, so they at most double the share, and never slow any other
-   * flow.
-   */
-  public static double shareOf(double rows, double builds) {
-    return Math.max(rows, Math.min(rows + Math.min(rows, builds), LIVE_SHARE));
-  }
 
   /** Whether such writes get their credit back. */
   public boolean hasRoomFor(Urgency urgency) {

@@ -18,7 +18,7 @@ public interface Stores {
     return new NodeStores(
         env.disk(),
         env.queryLoops().load().asFeed(env.folding()),
-        env.queryLoops().load().asBuilds(env.background()),
+        env.background(),
         env.loop()::nanoTime,
         env.meters(),
         settings);

@@ -55,7 +55,7 @@ public final class ProgressReports {
     return new WriteBudget(
         tiles.checkpointer().fill(),
         serving ? load.waitNanos() : 0,
-        WriteBudget.shareOf(load.feedCores() / ownCores(), load.buildCores() / ownCores()),
+        load.feedCores() / ownCores(),
         load.refusesQueries());
   }
 

@@ -20,16 +20,6 @@ class CoreLoadTest {
     assertEquals(0.6, load.feedCores(), 0.06);
   }
 
-  @Test
-  void buildsAreCountedApart() {
-    for (int tenth = 0; tenth < 300; tenth++) {
-      applyFor(100, 1);
-      load.asBuilds(Runnable::run).execute(() -> cpuNanos += 10 * MILLIS);
-    }
-    assertEquals(0.2, load.feedCores(), 0.02);
-    assertEquals(0.1, load.buildCores(), 0.01);
-  }
-
   /** A batch takes 2 ms, and other work takes 4 ms of every 10. */
   private void applyFor(int millis, int batches) {
     for (int passed = 0; passed < millis; passed += 10) {

@@ -26,11 +26,7 @@ class CollapsesTest {
   @Test
   @ExpectedToFail("small queries: outage amid retries")
   void aLateFeedAfterAFloodCostsNoQuery() {
-    List<String> misses = misses(Collapse.OUTAGE_AFTER_A_FLOOD, true, 1);
-    // Only slow answers are the known issue.
-    assertTrue(
-        misses.stream().noneMatch(miss -> miss.contains(", failed")), "queries were refused");
-    assertEquals(List.of(), misses);
+    assertMeetsItsGoals(Collapse.OUTAGE_AFTER_A_FLOOD, true);
   }
 
   @Test
