@@ -12,7 +12,7 @@ record RowWidth(CsvLayout layout, InputOptions options) {
     return options.columns == null ? layout.named() : layout.fields().length;
   }
 
-  private boolean commasMaySplit() {
+  boolean commasMaySplit() {
     return layout.separator() == ',' && options.decimalMark != '.';
   }
 
@@ -25,9 +25,8 @@ record RowWidth(CsvLayout layout, InputOptions options) {
    * What is wrong with a row's width.
    *
    * @param filled the cells up to the last that is not empty
-   * @param hasHalves whether two neighbouring cells may be the halves of one number
    */
-  @Nullable String fault(int cells, int filled, boolean hasHalves) {
+  @Nullable String fault(int cells, int filled, SplitNumbers splits) {
     int columns = layout.fields().length;
     if (cells < least()) {
       return count(cells, columns);
@@ -41,7 +40,7 @@ record RowWidth(CsvLayout layout, InputOptions options) {
               ? ""
               : ". To pass over cells, add a comma to columns= for each, or end it with ,...");
     }
-    if (hasHalves && commasMaySplit() && (cells > columns || filled > least())) {
+    if ((cells > columns || filled > least()) && splits.found(cells, least())) {
       return count(cells, least())
           + "; put quotes around a decimal comma, or give decimal=point if there is none";
     }

@@ -1,65 +1,142 @@
 package io.gridfold.input;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
- * Looks in a row of CSV for two cells that may be the halves of one number, and that would then
- * give another reading. One thread uses it.
+ * Tells whether a row of CSV with cells to spare has a second meaning: two neighbouring cells may
+ * be the halves of one number, and every field to their right may be in a later cell. Halves that
+ * start in the position or the value always count. One thread uses it.
  */
 final class SplitNumbers {
   private static final int NUMBERS = Field.LAT.bit() | Field.LON.bit() | Field.VALUE.bit();
   private static final int CLOCKS = Field.TIME.bit() | Field.CLOCK.bit();
   private static final int NO_HALF = -1;
 
+  /** A time with more digits is in milliseconds or less, so no fraction of it is stored. */
+  private static final int DIGITS_OF_SECONDS = 10;
+
+  private final CsvLayout layout;
+  private final InputOptions options;
+  private final int lastRead;
+
   /** The fields of the latest cell, if that may be a first half. */
   private int firstHalf;
 
-  /** Whether the latest cell may be the end of another column's number, and not a field's own. */
-  private boolean mayBeShifted;
+  private int splits;
+  private boolean splitsPositionOrValue;
 
-  private boolean found;
+  /** Where the second half is, of the last split that could change a field. It moves the fewest. */
+  private int secondHalf;
+
+  /** The cells after that one, as far as a field may have moved. */
+  private final List<String> later = new ArrayList<>();
+
+  SplitNumbers(CsvLayout layout, InputOptions options) {
+    this.layout = layout;
+    this.options = options;
+    int last = 0;
+    for (int column : layout.columns()) {
+      last = Math.max(last, column);
+    }
+    lastRead = last;
+  }
 
   void beginRow() {
     firstHalf = NO_HALF;
-    mayBeShifted = false;
-    found = false;
+    splits = 0;
+    splitsPositionOrValue = false;
   }
 
-  void add(int fields, char[] text, int from, int until, boolean quoted) {
-    int first = from;
-    while (first < until && text[first] == ' ') {
-      first++;
+  void add(int column, int fields, char[] text, int from, int until, boolean quoted) {
+    // Each column up to the last that is read may have been split.
+    if (column > lastRead + Math.min(splits, lastRead) + 1) {
+      return;
     }
-    // The field's own number would come next.
-    found |= mayBeShifted && first < until && "0123456789+-.".indexOf(text[first]) >= 0;
     boolean halves = firstHalf != NO_HALF && !quoted && mayEnd(text, from, until);
-    found |= halves && (firstHalf & NUMBERS) != 0;
-    mayBeShifted = halves && (fields & NUMBERS) != 0;
+    splits += halves ? 1 : 0;
+    if (halves && column <= lastRead + 1) {
+      splitsPositionOrValue |= (firstHalf & NUMBERS) != 0;
+      secondHalf = column;
+      later.clear();
+    } else if (splits > 0) {
+      later.add(new String(text, from, until - from));
+    }
+    int first = RowDraft.skipBlanks(text, from, until);
     firstHalf = !quoted && mayBegin(fields, text, first, until) ? fields : NO_HALF;
   }
 
-  boolean found() {
-    return found;
+  /**
+   * Whether the row has a second meaning.
+   *
+   * @param least the cells that every row has
+   */
+  boolean found(int cells, int least) {
+    if (splits == 0 || splitsPositionOrValue) {
+      return splitsPositionOrValue;
+    }
+    int mostShift = Math.min(splits, cells - least);
+    for (Field field : Field.ALL) {
+      if (layout.column(field) >= secondHalf && !mayHaveMoved(field, mostShift, least)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean mayHaveMoved(Field field, int mostShift, int least) {
+    int column = layout.column(field);
+    for (int shift = 1; shift <= mostShift; shift++) {
+      int at = column + shift - secondHalf - 1;
+      if (at < later.size() && mayHold(field, later.get(at).strip(), column + shift >= least)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** An empty cell past the header is no needed field, or few rows could end in a comma. */
+  private boolean mayHold(Field field, String cell, boolean pastHeader) {
+    if (field.tag() >= 0) {
+      return options.tagReader.choice(field.tag(), cell.toCharArray(), 0, cell.length())
+          != TagReader.BAD;
+    }
+    if (cell.isEmpty()) {
+      return !pastHeader;
+    }
+    return switch (field) {
+      case TIME -> options.times.isTime(cell);
+      case SENSOR, NORTH_SOUTH, EAST_WEST -> true;
+      default -> CsvLines.hasDigit(cell);
+    };
   }
 
   private static boolean mayBegin(int fields, char[] text, int from, int until) {
     if ((fields & NUMBERS) != 0) {
       return !hasPoint(text, from, until);
     }
+    int digits = from < until && (text[from] == '-' || text[from] == '+') ? from + 1 : from;
+    boolean whole = digits < until && endOfDigits(text, digits, until) == until;
     if ((fields & CLOCKS) != 0) {
-      return until - from > 6 && text[until - 3] == ':' && text[until - 6] == ':';
+      return whole
+          ? until - digits <= DIGITS_OF_SECONDS
+          : until - from > 6 && text[until - 3] == ':' && text[until - 6] == ':';
     }
-    return (fields & ~Field.TAGS) == 0
-        && from < until
-        && endOfDigits(text, text[from] == '-' ? from + 1 : from, until) == until;
+    return whole && (fields & ~Field.TAGS) == 0;
   }
 
-  /** Whether a cell may be what followed the comma in 47,5 or 4,75e1, or in the value 1,234.5. */
+  /**
+   * Whether a cell may be what followed the comma in 47,5 or 4,75e1, or in 1,234.5 as the value or
+   * in an unread column.
+   */
   private boolean mayEnd(char[] text, int from, int end) {
     int until = RowDraft.dropBlanks(text, from, end);
     int at = endOfDigits(text, from, until);
+    boolean mayBeGrouped = firstHalf == 0 || (firstHalf & Field.VALUE.bit()) != 0;
     return at > from
         && (at == until
             || (text[at] | ' ') == 'e'
-            || (text[at] == '.' && at - from == 3 && (firstHalf & Field.VALUE.bit()) != 0));
+            || (text[at] == '.' && at - from == 3 && mayBeGrouped));
   }
 
   private static int endOfDigits(char[] text, int from, int until) {

@@ -7,8 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.gridfold.reading.Tags;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What programs add to a table as they save it. */
 class SavedFilesTest {
@@ -57,16 +61,69 @@ class SavedFilesTest {
             "columns=time,sensor,lat,lon,value,,..."));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          sensor,time,accuracy,height,lat,lon,value,note | a,1767600000000,3,5,34.2,52.5,13.4,47.5,
+          sensor,time,lat,lon,value,accuracy,heading,note | a,1767600000000,52.5,13.4,47.5,3,5,270,
+          sensor,time,lat,lon,value,accuracy,heading | a,1767600000000,52.5,13.4,47.5,3,5,
+          lat,lon,value,time,sensor,note | 52.5,13.4,47.5,2026-01-05 08:00:00,250,bus7,
+          lat,lon,value,sensor,time,note | 52.5,13.4,47.5,a,2026-01-05 08:00:00,250,
+          sensor,lat,lon,time,value,note | a,52.5,13.4,2026-01-05 08:00:00,250,,
+          sensor,time,lat,lon,odometer,value,note | a,1767600000000,52.5,13.4,12,345.6,47.5,
+          sensor,time,lat,lon,a,b,road,value,c,d | a,1767600000000,52.5,13.4,3,5,34,2,ring,47.5,,
+          sensor,age,sent,time,lat,lon,value,note | a,3,5,1767600000000,"1767600000001",52.5,13.4,47.5,
+          """)
+  void orThoseOfAColumnFurtherAway(String header, String row) {
+    assertSplit(header + "\n" + row + "\n", "tz=UTC");
+  }
+
+  @Test
+  void orThoseOfATimeInSeconds() {
+    assertSplit(
+        "sensor,lat,lon,time,value,note\na,52.5,13.4,1767600000,250,47.5,\n", "time_unit=s");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          sensor,lat,lon,time,value | a,52.5,13.4,2026-01-05 08:00:00,250
+          time,sensor,lat,lon,value | 2026-01-05 08:00:00,17,52.5,13.4,47.5
+          sensor,time,route,trip,lat,lon,value | a,1767600000000,3,5,52.5,13.4,47.5
+          sensor,time,route,trip,lat,lon,value,note | a,1767600000000,3,5,52.5,13.4,47.5,ok
+          row,sensor,time,lat,lon,value,note | 1,17,1767600000000,52.5,13.4,47.5,3
+          sensor,time,lat,lon,value,gear,heading,note | a,1767600000000,52.5,13.4,47.5,3,90,ok
+          """)
+  void aRowWithOneMeaningMayEndInAComma(String header, String row) {
+    String sound = header + "\n" + row;
+    assertEquals(withHeading(sound, "tz=UTC"), withHeading(sound + ",\n", "tz=UTC"));
+  }
+
   /** Expected to fail, so it counts as skipped. It fails once the promise holds. */
   @Test
-  void orThoseOfAColumnFurtherAway() {
+  void aCommaInTextShiftsNoRow() {
     String split =
-        "sensor,time,accuracy,height,lat,lon,value,note\na,1767600000000,3,5,34.2,52.5,13.4,47.5,\n";
+        "sensor,time,place,height,lat,lon,value,note\na,1767600000000,Ulm, west,34.2,52.5,13.4,47.5,\n";
     assertThrows(
         AssertionError.class,
         () -> assertThrows(BadInputException.class, () -> read(CSV, split)),
         "the known issue is gone");
     abort("A known issue: it loads as " + read(CSV, split));
+  }
+
+  private static List<String> withHeading(String csv, String option) {
+    String[] pair = option.split("=", 2);
+    var options = InputOptions.of(Map.of(pair[0], pair[1]), Tags.parse("heading"));
+    return Inputs.show(Input.parse(CSV, options, Inputs.utf8(csv), Inputs.NOW).rows());
+  }
+
+  private static void assertSplit(String csv, String option) {
+    String reason = assertThrows(BadInputException.class, () -> withHeading(csv, option)).reason();
+    assertTrue(reason.contains("decimal comma, or give decimal=point"), reason);
   }
 
   @Test
