@@ -15,9 +15,15 @@ public interface Changes {
 
   /**
    * Stores one or more rows atomically, creating the dataset if needed. They are refused as
-   * unavailable unless the tags that they were read with are still the dataset's.
+   * unavailable unless the tags that they were read with are still the dataset's. Once the node has
+   * admitted them, it {@linkplain #claimQuantity claims} their quantity, unless that is empty.
    */
-  CompletableFuture<Service.Written> write(String dataset, Tags tags, Rows rows);
+  CompletableFuture<Service.Written> write(String dataset, Tags tags, String quantity, Rows rows);
+
+  /** The same, for rows that name no quantity. */
+  default CompletableFuture<Service.Written> write(String dataset, Tags tags, Rows rows) {
+    return write(dataset, tags, "", rows);
+  }
 
   /** The same, for a dataset with no tags. */
   default CompletableFuture<Service.Written> write(String dataset, Rows rows) {
@@ -33,8 +39,8 @@ public interface Changes {
   CompletableFuture<Long> declare(String dataset, Tags tags, long retentionMillis);
 
   /**
-   * Comes before a write that names its quantity. A dataset keeps the first such name, and refuses
-   * any other as invalid. It is created if needed. Gives a cut at which the name suits it.
+   * Names what a dataset's lines measure. It keeps the first such name, and refuses any other as
+   * invalid. It is created if needed. Gives a cut at which the name suits it.
    */
   CompletableFuture<Long> claimQuantity(String dataset, String quantity);
 

@@ -101,12 +101,13 @@ record WriteEndpoint(
         write.format() == InputFormat.LINE
             ? parsed.quantity()
             : Quantity.in(exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, ""));
-    if (quantity.equals(Quantity.UNNAMED)) {
-      store(exchange, write, parsed);
+    if (quantity.equals(Quantity.UNNAMED) || parsed.rows().size() > 0) {
+      store(exchange, write, parsed, quantity);
     } else {
+      // So the Kafka ingest asks whether the dataset takes a quantity.
       exchange.await(
           AdminCutHeader.changesFor(exchange, service).claimQuantity(write.dataset(), quantity),
-          _ -> store(exchange, write, parsed));
+          _ -> store(exchange, write, parsed, quantity));
     }
   }
 
@@ -122,7 +123,7 @@ record WriteEndpoint(
         });
   }
 
-  private void store(Exchange exchange, WriteRequest write, Parsed parsed) {
+  private void store(Exchange exchange, WriteRequest write, Parsed parsed, String quantity) {
     if (parsed.rejected() > 0 && exchange.kept.mayHaveStoredOtherThan(parsed.rows())) {
       throw HttpError.of(new Refusal.TagsChanged());
     }
@@ -132,7 +133,7 @@ record WriteEndpoint(
         rows.size() == 0
             ? storeNothing(write)
             : AdminCutHeader.changesFor(exchange, service)
-                .write(write.dataset(), write.options().tags(), rows);
+                .write(write.dataset(), write.options().tags(), quantity, rows);
     exchange.await(
         stored,
         written -> {

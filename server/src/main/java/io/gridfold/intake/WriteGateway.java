@@ -81,6 +81,7 @@ public final class WriteGateway {
   public void write(
       String dataset,
       Tags tags,
+      String quantity,
       Rows rows,
       Sending sending,
       CompletableFuture<Service.Written> done) {
@@ -93,25 +94,45 @@ public final class WriteGateway {
             context.nowNanos() + Tuning.REQUEST_NANOS,
             done,
             Long.MAX_VALUE);
-    limits.check(rows, done, () -> admit(write));
+    limits.check(rows, done, () -> admit(write, quantity));
   }
 
   public void onAskLimit(NodeId from, IntakeMessage.AskWriteLimit ask) {
     limits.onAsk(from, ask);
   }
 
-  private void admit(Write write) {
+  private void admit(Write write, String quantity) {
     if (!context.map().header().pressure().isEmpty() && context.freshness().isInTouch()) {
       refuseOverload(write);
       return;
     }
     sweeper.later();
     switch (admitted.admit(write, context.nowNanos())) {
-      case ENOUGH -> enqueue(write);
+      case ENOUGH -> claimAndEnqueue(write, quantity);
       case OVERLOADED -> refuseOverload(write);
       case STALLED ->
           refuse(write, Reason.UNAVAILABLE, "no write is being confirmed just now; send it again");
     }
+  }
+
+  /** A claim is for good, so a write that is refused at the door makes none. */
+  private void claimAndEnqueue(Write write, String quantity) {
+    if (quantity.isEmpty()) {
+      enqueue(write);
+      return;
+    }
+    var claimed = new CompletableFuture<Long>();
+    commands.claimQuantity(write.dataset(), quantity, write.sending(), claimed);
+    context
+        .loop()
+        .after(
+            claimed,
+            _ -> {
+              if (!write.done().isDone()) {
+                enqueue(write);
+              }
+            },
+            write.done()::completeExceptionally);
   }
 
   private void refuseOverload(Write write) {

@@ -123,8 +123,8 @@ final class NodeService implements Service {
   }
 
   @Override
-  public CompletableFuture<Written> write(String dataset, Tags tags, Rows rows) {
-    return unconditional.write(dataset, tags, rows);
+  public CompletableFuture<Written> write(String dataset, Tags tags, String quantity, Rows rows) {
+    return unconditional.write(dataset, tags, quantity, rows);
   }
 
   @Override
@@ -348,9 +348,10 @@ final class NodeService implements Service {
     }
 
     @Override
-    public CompletableFuture<Written> write(String dataset, Tags tags, Rows rows) {
+    public CompletableFuture<Written> write(String dataset, Tags tags, String quantity, Rows rows) {
       return noted(
-          onLoop((node, done) -> node.roles.writes.write(dataset, tags, rows, sending, done)));
+          onLoop((node, done) ->
+              node.roles.writes.write(dataset, tags, quantity, rows, sending, done)));
     }
 
     @Override

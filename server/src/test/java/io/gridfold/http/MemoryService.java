@@ -114,7 +114,8 @@ final class MemoryService implements Service {
   }
 
   @Override
-  public CompletableFuture<Written> write(String dataset, Tags readWith, Rows rows) {
+  public CompletableFuture<Written> write(
+      String dataset, Tags readWith, String quantity, Rows rows) {
     return answer(() -> {
       if (!readWith.equals(tags(dataset))) {
         throw new Refusal.TagsChanged(doubtedCut);

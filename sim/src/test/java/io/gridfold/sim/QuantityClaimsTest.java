@@ -3,15 +3,18 @@ package io.gridfold.sim;
 import static io.gridfold.env.Tuning.SECONDS;
 import static io.gridfold.sim.client.Client.naming;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.RestoreStep;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Periods;
+import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
 import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
 import java.util.concurrent.CompletableFuture;
@@ -141,13 +144,53 @@ class QuantityClaimsTest {
         "the stray line is taken");
   }
 
-  private void fill(String dataset) {
-    var rows = new RowsBuilder(1);
-    rows.add("a", World.EPOCH_MILLIS, 1, 2, 3);
-    await(one.write(dataset, Tags.NONE, rows.build())).join();
+  @Test
+  void aWriteClaimsItsQuantity() {
+    await(one.write("fleet", Tags.NONE, "cars", row())).join();
+    assertRefused(other.write("fleet", Tags.NONE, "coolant", row()));
+    await(other.write("fleet", Tags.NONE, "cars", row())).join();
   }
 
-  private void assertRefused(CompletableFuture<Long> claim) {
+  @Test
+  void aWriteThatIsRefusedAsTooLargeClaimsNothing() {
+    Member small = rig.health().inLedger("member").getLast();
+    small.resize(Settings.standard(36 << 20));
+    small.host().crash();
+    world.runFor(SECONDS);
+    rig.health().await(small::isReady, "it does not start");
+    var rows = new RowsBuilder(60_000);
+    while (rows.size() < 60_000) {
+      rows.add("x".repeat(64), world.nowMillis(), 0, 0, rows.size());
+    }
+    var large = await(one.write("fleet", Tags.NONE, "coolant", rows.build()));
+    assertEquals(Refusal.Reason.TOO_LARGE, ((Refusal) large.exceptionNow()).reason());
+    await(one.write("fleet", Tags.NONE, "cars", row())).join();
+  }
+
+  @Test
+  @ExpectedToFail("the feed is refused")
+  void norDoesOneWhoseNodeDiesBeforeItIsStored() {
+    Member gateway = rig.health().inLedger("member").getFirst();
+    long before = other.commandCut();
+    var stray = one.write("fleet", Tags.NONE, "coolant", row());
+    world.runUntil(() -> other.commandCut() > before, 6 * SECONDS);
+    assertFalse(stray.isDone());
+    gateway.host().crash();
+    world.runFor(10 * SECONDS);
+    assertFalse(
+        await(other.write("fleet", Tags.NONE, "cars", row())).isCompletedExceptionally(),
+        "the feed is refused");
+  }
+
+  private void fill(String dataset) {
+    await(one.write(dataset, Tags.NONE, row())).join();
+  }
+
+  private static Rows row() {
+    return new RowsBuilder(1).add("a", World.EPOCH_MILLIS, 1, 2, 3).build();
+  }
+
+  private void assertRefused(CompletableFuture<?> claim) {
     assertEquals(Refusal.Reason.INVALID, ((Refusal) await(claim).exceptionNow()).reason());
   }
 
