@@ -12,6 +12,6 @@
 
 **Cost.** A sound row such as `7,47,0.5,` under `satellites,value,fuel` needs `decimal=point`, since it runs past its header and has two meanings.
 
-**What is left.** A split that is two or more columns before those three goes unnoticed, if the last column is empty: `orThoseOfAColumnFurtherAway`. A further test found the same before a tag, a sensor or an empty value: `comma-beside-a-field-shifts-the-row`. Its cases with blanks and signs are mended.
+**Later.** This left splits that are further away, or before a tag, a sensor or an empty value. [One rule](comma-beside-a-field-shifts-the-row.md) has replaced it.
 
 **Test.** `SavedFilesTest.soMayThoseOfATimeOrAnUnreadColumnIfTheLastOneMayBeEmpty`, seen to fail without the fix. The script holds.

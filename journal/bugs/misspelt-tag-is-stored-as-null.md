@@ -23,3 +23,6 @@ So refusing the first drops sound readings. `wrong-tag-key-is-stored-as-null` sh
 **A failed attempt.** A stricter rule was built: while a tag's key or column is absent, refuse any unread name that holds a value of that tag. On a real node the script then held.
 But a parked car with `"accuracy": 5` under a right `tag.heading=bearing` got 400, and so did `columns=sensor,time,lat,lon,value,accuracy`. Both get 200 without the rule.
 The manual of 0.5.0 promises that other columns are ignored and that a missing tag is null, so it was not kept.
+
+**Why no fix is left.** A rule can look at the names, the values or earlier requests. The two requests above differ only in a word, and have the same value. Both may be a dataset's first.
+A list of words for a heading would be one more guess, and would do nothing for other tags. Storing unread keys for later would be a new feature.

@@ -24,3 +24,6 @@ The manual promises that such a file loads. `other-clusters-tiny-export-loses-ta
 **Test.** `KeptTagsIT.soIsOneThatIsSortedOrTinyWhileTheClusterHasItsSource`, `DroppedTagsTest.aShortExportNeedsItsTagsDeclared` and `KafkaDatasetsIT.aRecordThatIsAnExportNeedsItsTagsDeclared`, seen to fail without the fix. The script now holds.
 
 **A second independent test** sorted an export whose first sensor filled the bytes that are looked at, so it passed for sorted by time. Only text that starts with several sensors does now. The first test has that case, seen to fail before.
+
+**Why no fix is left.** A mark would have to outlast `sort`, so it must be in the header, in the cells or on a line of its own. The header was tried.
+A further column or line breaks the programs that read exports as 0.5.0 describes them, and an odd spelling of a cell can be a program's own. No mark helps the exports that exist already.
