@@ -10,4 +10,6 @@
 
 **Cost.** One more change of the ledger for each such dataset, and some 50 bytes in its map. No note is left once the cluster has 1,000, so that none pushes out one that backups need. A repeated restore then closes its times until it has loaded them.
 
+**Later.** These notes told what was asked for, which gave wrong answers. [Notes of what was loaded](restore-after-giving-up-answers-in-part.md) have replaced them.
+
 **Test.** `UnfinishedRestoreIT.aFinishedCopyStaysOpenButItsNamesakeDoesNot`, seen to fail without the fix. The script holds.

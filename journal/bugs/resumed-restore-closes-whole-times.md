@@ -11,4 +11,6 @@ A mark also names its run's `--to`, so a run with the same `--from` and sources 
 
 **Cost.** Notes are a little longer. A run with `--as` and another `--from` or a later backup is another restore, and marks all its times.
 
-**Test.** `UnfinishedRestoreIT.aResumedRestoreClosesNothingAgainAndHoldsUpNoImport`, seen to fail without the fix, and `ArchiveTest.aMergeAddsOnlyTheTimesThatNoRestoreHasAskedFor`. The script holds.
+**Later.** These notes told what was asked for, which gave wrong answers. [Notes of what was loaded](restore-after-giving-up-answers-in-part.md) have replaced them.
+
+**Test.** `UnfinishedRestoreIT.aResumedRestoreClosesNothingAgainAndHoldsUpNoImport`, seen to fail without the fix, and `ArchiveTest.aMergeAddsOnlyTheTimesThatNoRestoreHasLoaded`. The script holds.

@@ -10,12 +10,13 @@ import java.util.regex.Pattern;
  *
  * @param tags those of a dataset that it creates
  * @param quantity that of a dataset that it creates, or empty
- * @param source names the backup that the times are of; empty for all
+ * @param source names the backup that the times are of; empty for all. With a note, it names the
+ *     run whose last note this one replaces
  * @param missing the times of which queries are to be refused. With any of them and no id, a
  *     missing dataset is created
  * @param datasetId the only dataset that it may apply to, or 0 for any of that name
  * @param whole the times that are to be answered again
- * @param origin a note for later backups, which outlives the dataset; or empty
+ * @param origin a note for later backups or restores; or empty
  */
 public record RestoreStep(
     Tags tags,
@@ -37,8 +38,8 @@ public record RestoreStep(
     return new RestoreStep(Tags.NONE, "", source, Periods.NONE, datasetId, whole, "");
   }
 
-  public static RestoreStep noting(int datasetId, String origin) {
-    return new RestoreStep(Tags.NONE, "", "", Periods.NONE, datasetId, Periods.NONE, origin);
+  public static RestoreStep noting(int datasetId, String origin, String run) {
+    return new RestoreStep(Tags.NONE, "", run, Periods.NONE, datasetId, Periods.NONE, origin);
   }
 
   public static RestoreStep parse(String text) {

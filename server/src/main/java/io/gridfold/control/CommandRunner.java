@@ -202,7 +202,7 @@ final class CommandRunner implements Policy {
   private static void report(Draft draft, Dataset dataset, RestoreStep step) {
     draft.datasets.add(dataset.after(step));
     if (!step.origin().isEmpty()) {
-      draft.origins.add(new RestoreNote(dataset.id(), step.origin()));
+      draft.origins.add(RestoreNote.of(dataset, step));
     }
   }
 

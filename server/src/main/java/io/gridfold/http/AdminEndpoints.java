@@ -27,6 +27,8 @@ import tools.jackson.databind.JsonNode;
 record AdminEndpoints(Service service) {
   private static final int BODY_BYTES = 4096;
   private static final int TAGS_BYTES = 16 << 10;
+  private static final int NAME_CHARS = 600;
+  private static final int ORIGIN_CHARS = 3_000;
   private static final Duration LONGEST_DRILL = Duration.ofHours(1);
 
   void create(Exchange exchange, Parameters parameters) {
@@ -96,7 +98,7 @@ record AdminEndpoints(Service service) {
     String dataset = parameters.dataset();
     long millis = firstRetention(parameters);
     Periods times = times(parameters.require("times"));
-    String source = note(parameters, "source");
+    String source = note(parameters, "source", NAME_CHARS);
     String quantity = Objects.requireNonNullElse(parameters.get("quantity"), "");
     if (!RestoreStep.QUANTITY.matcher(quantity).matches()) {
       throw HttpError.badRequest("quantity must be as a backup has it, but got " + quote(quantity));
@@ -119,11 +121,13 @@ record AdminEndpoints(Service service) {
 
   void noteOrigin(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
-    String origin = note(parameters, "origin");
+    String origin = note(parameters, "origin", ORIGIN_CHARS);
+    String run = optionalNote(parameters, "run");
     replyCut(
         exchange,
         "note the origin of dataset " + dataset,
-        changes(exchange).restore(dataset, RestoreStep.noting(datasetId(parameters), origin), 0));
+        changes(exchange)
+            .restore(dataset, RestoreStep.noting(datasetId(parameters), origin, run), 0));
   }
 
   void endRestore(Exchange exchange, Parameters parameters) {
@@ -138,16 +142,19 @@ record AdminEndpoints(Service service) {
             .restore(
                 dataset,
                 RestoreStep.finishing(
-                    datasetId(parameters),
-                    parameters.get("source") == null ? "" : note(parameters, "source"),
-                    times),
+                    datasetId(parameters), optionalNote(parameters, "source"), times),
                 0));
   }
 
-  private static String note(Parameters parameters, String name) {
+  private static String optionalNote(Parameters parameters, String name) {
+    return parameters.get(name) == null ? "" : note(parameters, name, NAME_CHARS);
+  }
+
+  private static String note(Parameters parameters, String name, int mostChars) {
     String text = parameters.require(name);
-    if (!text.matches("[\\w,.-]{1,600}")) {
-      throw HttpError.badRequest(name + " must have 1 to 600 letters, digits and any of _,.-");
+    if (text.length() > mostChars || !text.matches("[\\w,.-]+")) {
+      throw HttpError.badRequest(
+          name + " must have 1 to " + mostChars + " letters, digits and any of _,.-");
     }
     return text;
   }

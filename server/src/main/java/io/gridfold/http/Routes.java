@@ -79,7 +79,8 @@ final class Routes {
                 List.of("id", "source", "times", "retention", "quantity"),
                 admin::beginRestore)
             .readingBody(),
-        new Route(POST, DATASET + "/restore", ADMIN, List.of("id", "origin"), admin::noteOrigin),
+        new Route(
+            POST, DATASET + "/restore", ADMIN, List.of("id", "origin", "run"), admin::noteOrigin),
         new Route(
             DELETE,
             DATASET + "/restore",

@@ -560,8 +560,7 @@ public final class AdminCommands {
         yield dataset != null
             && reportObstacle(one.command, map) == null
             && dataset.after(step).equals(dataset)
-            && (step.origin().isEmpty()
-                || map.origins().contains(new RestoreNote(dataset.id(), step.origin())));
+            && (step.origin().isEmpty() || map.origins().contains(RestoreNote.of(dataset, step)));
       }
       case RETAIN -> dataset != null && dataset.retentionMillis() == one.command.retentionMillis();
       case DECLARE ->

@@ -5,11 +5,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -24,7 +22,7 @@ public final class ClusterMap {
   private final Map<Integer, StreamInfo> streams = new TreeMap<>();
   private final Map<Integer, Dataset> datasets = new TreeMap<>();
   private final Map<String, Dataset> datasetsByName = new HashMap<>();
-  private final SequencedSet<RestoreNote> origins = new LinkedHashSet<>();
+  private final RestoreNotes origins = new RestoreNotes();
   private final TileTable tiles;
   private Change.Header header = Change.Header.NONE;
   private @Nullable Groups groups;
@@ -218,7 +216,7 @@ public final class ClusterMap {
 
   /** The oldest first. */
   public Collection<RestoreNote> origins() {
-    return Collections.unmodifiableCollection(origins);
+    return origins.all();
   }
 
   public @Nullable Dataset dataset(int id) {
@@ -277,15 +275,13 @@ public final class ClusterMap {
     change.streams().forEach(stream -> streams.put(stream.id(), stream));
     for (int id : change.removedDatasets()) {
       datasetsByName.remove(Objects.requireNonNull(datasets.remove(id)).name());
+      origins.onDeleted(id);
     }
     for (Dataset dataset : change.datasets()) {
       datasets.put(dataset.id(), dataset);
       datasetsByName.put(dataset.name(), dataset);
     }
-    origins.addAll(change.origins());
-    while (origins.size() > RestoreNote.MAX_COUNT) {
-      origins.removeFirst();
-    }
+    change.origins().forEach(origins::add);
     if (!change.tiles().isEmpty() || !change.removedTiles().isEmpty()) {
       tilesChangedAt = changedAt;
     }
@@ -309,6 +305,6 @@ public final class ClusterMap {
         List.of(),
         List.copyOf(tiles.unsettled()),
         List.of(),
-        List.copyOf(origins));
+        origins.all());
   }
 }

@@ -57,15 +57,31 @@ class RestoreStepsTest {
   @Test
   void aNoteOutlivesItsDatasetAndALateReportMissesTheNext() {
     Service node = nodes().getFirst();
-    await(node.restore("speed", RestoreStep.noting(id, "monday"), 0)).join();
+    await(node.restore("speed", RestoreStep.noting(id, "monday", ""), 0)).join();
     await(naming(node).delete("speed")).join();
     await(node.restore("speed", BEGIN, 0)).join();
     var late = await(node.restore("speed", RestoreStep.finishing(id, "", Periods.ALL), 0));
     assertEquals(Refusal.Reason.NOT_FOUND, ((Refusal) late.exceptionNow()).reason());
     assertTrue(export(node, 0).isCompletedExceptionally());
     restartAfterASnapshot();
+    assertEquals(List.of("monday"), notes());
+  }
+
+  @Test
+  void aRunsNoteReplacesItsLastAndGoesWithItsDataset() {
+    Service node = nodes().getFirst();
+    await(node.restore("speed", RestoreStep.noting(id, "an-hour", "first"), 0)).join();
+    await(node.restore("speed", RestoreStep.noting(id, "a-week", "second"), 0)).join();
+    await(node.restore("speed", RestoreStep.noting(id, "a-day", "first"), 0)).join();
+    restartAfterASnapshot();
+    assertEquals(List.of("a-week", "a-day"), notes());
+    await(naming(nodes().getFirst()).delete("speed")).join();
+    assertEquals(List.of(), notes());
+  }
+
+  private List<String> notes() {
     var part = nodes().getLast().exportAll(Scan.ALL.during(new Hours(1, 1)), OptionalLong.empty());
-    assertEquals(List.of("monday"), await(part).join().catalog().origins());
+    return await(part).join().catalog().origins();
   }
 
   @Test

@@ -7,11 +7,11 @@ import io.gridfold.input.BadInputException;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -22,6 +22,10 @@ final class FileReadings implements SavedReadings {
   private final Path file;
   private final RestoreChoice choice;
   private final Sources loaded;
+
+  /** Tells apart two files of one cut that name no writer, as those of {@code recover}. */
+  private long bytes;
+
   private Service.@Nullable Catalog checked;
 
   FileReadings(Path file, RestoreChoice choice) throws IOException {
@@ -43,6 +47,7 @@ final class FileReadings implements SavedReadings {
       var reader = new BackupReader(in);
       Service.Catalog catalog = reader.catalog();
       checked = catalog;
+      bytes = Files.size(file);
       RestorePlan plan = planner.apply(choice.of(catalog));
       forEachChosen(
           reader,
@@ -64,6 +69,11 @@ final class FileReadings implements SavedReadings {
 
   @Override
   public Map<String, Long> sourcesOf(String dataset) {
+    return Map.of(contentOf(dataset), Objects.requireNonNull(checked).cut());
+  }
+
+  @Override
+  public String contentOf(String dataset) {
     Service.Catalog catalog = Objects.requireNonNull(checked);
     List<String> names =
         catalog.datasets().stream()
@@ -71,28 +81,24 @@ final class FileReadings implements SavedReadings {
             .filter(name -> choice.takes(name) && choice.nameOf(name).equals(dataset))
             .toList();
     // A later file need not have an earlier one's readings, so the cut is part of the id.
-    return Map.of(
-        "file"
-            + Integer.toHexString(
-                Objects.hash(catalog.cut(), catalog.writerOf(catalog.cut()), names)),
-        catalog.cut());
+    long writer = catalog.writerOf(catalog.cut());
+    return "file"
+        + Integer.toHexString(Objects.hash(catalog.cut(), writer == 0 ? bytes : writer, names));
   }
 
   @Override
-  public Function<String, Periods> newTo(String cluster, Service.Catalog catalog) {
+  public Periods newTo(
+      String cluster,
+      Service.Catalog catalog,
+      Service.DatasetInfo dataset,
+      Map<String, Periods> loaded) {
     Service.Catalog saved = Objects.requireNonNull(checked);
-    return name ->
-        !choice.renames()
-                && Moment.of(saved).leadsTo(catalog)
-                && saved.ids().get(name) instanceof Integer id
-                && id.equals(catalog.ids().get(name))
-            ? Periods.NONE
-            : Periods.ALL;
-  }
-
-  @Override
-  public Optional<String> unnotedContent(String dataset) {
-    return sourcesOf(dataset).keySet().stream().findAny();
+    return !choice.renames()
+            && Moment.of(saved).leadsTo(catalog)
+            && saved.ids().get(dataset.name()) instanceof Integer id
+            && id.equals(catalog.ids().get(dataset.name()))
+        ? Periods.NONE
+        : Periods.ALL.minus(loaded.getOrDefault(contentOf(dataset.name()), Periods.NONE));
   }
 
   @Override

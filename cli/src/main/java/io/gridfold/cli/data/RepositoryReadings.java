@@ -1,6 +1,7 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
+import io.gridfold.cli.repository.ChosenSeries;
 import io.gridfold.cli.repository.DamagedObjectException;
 import io.gridfold.cli.repository.HourObject;
 import io.gridfold.cli.repository.Manifest;
@@ -23,7 +24,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,6 +50,7 @@ final class RepositoryReadings implements SavedReadings {
   private final Manifest manifest;
   private final RestoreChoice choice;
   private final List<Series> chosen;
+  private final ChosenSeries content;
   private final List<Service.DatasetInfo> datasets = new ArrayList<>();
   private final List<Item> items = new ArrayList<>();
   private final AtomicLong rowsRead = new AtomicLong();
@@ -79,13 +80,8 @@ final class RepositoryReadings implements SavedReadings {
           .flatMap(Series::deletedPart)
           .forEach(this::sayDeleted);
     }
-    TimeRange times = choice.times();
-    for (SavedDataset saved :
-        SavedDataset.allOf(
-            chosen,
-            object ->
-                Math.min(object.untilMillis(), times.toMillis()) > times.fromMillis()
-                    && object.keptFromMillis() < times.toMillis())) {
+    content = new ChosenSeries(repository, manifest, chosen);
+    for (SavedDataset saved : SavedDataset.allOf(chosen, this::isWanted)) {
       Service.DatasetInfo info = saved.info();
       datasets.add(info);
       if (choice.takes(info.name())) {
@@ -190,38 +186,40 @@ final class RepositoryReadings implements SavedReadings {
   @Override
   public Map<String, Long> sourcesOf(String dataset) {
     return chosen.stream()
-        .filter(one ->
-            choice.takes(one.name())
-                && choice.nameOf(one.name()).equals(dataset)
-                && !one.objects().isEmpty())
+        .filter(one -> fills(one, dataset))
         .collect(Collectors.toMap(Series::id, one -> one.source().at().cut()));
   }
 
-  @Override
-  public Function<String, Periods> newTo(String cluster, Service.Catalog catalog)
-      throws IOException {
-    if (choice.renames()) {
-      return _ -> Periods.ALL;
-    }
-    Set<HourObject> wanted = items.stream().map(Item::object).collect(Collectors.toSet());
-    Map<String, Periods> times =
-        repository.newTo(
-            cluster, catalog, chosen.stream().map(one -> one.only(wanted::contains)).toList());
-    return name -> times.getOrDefault(name, Periods.NONE);
+  private boolean fills(Series series, String dataset) {
+    return choice.takes(series.name())
+        && choice.nameOf(series.name()).equals(dataset)
+        && !series.objects().isEmpty();
   }
 
   @Override
-  public Optional<String> unnotedContent(String dataset) {
-    if (!choice.renames()) {
-      return Optional.empty();
-    }
-    List<String> objects =
+  public Periods newTo(
+      String cluster,
+      Service.Catalog catalog,
+      Service.DatasetInfo dataset,
+      Map<String, Periods> loaded)
+      throws IOException {
+    List<Series> some =
         chosen.stream()
-            .filter(one -> choice.takes(one.name()))
-            .flatMap(one -> one.objects().stream())
-            .map(object -> object.key() + "@" + object.keptFromMillis())
+            .filter(one -> fills(one, dataset.name()))
+            .map(one -> one.only(this::isWanted))
             .toList();
-    return Optional.of(Integer.toHexString(objects.hashCode()));
+    return content.newTo(cluster, catalog, dataset, some, loaded);
+  }
+
+  private boolean isWanted(HourObject object) {
+    TimeRange times = choice.times();
+    return Math.min(object.untilMillis(), times.toMillis()) > times.fromMillis()
+        && object.keptFromMillis() < times.toMillis();
+  }
+
+  @Override
+  public String contentOf(String dataset) {
+    return content.words(one -> fills(one, dataset));
   }
 
   @Override

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,18 +43,19 @@ final class RestoreMarks {
   private final SavedReadings saved;
   private final RestorePlan plan;
   private final RestoreChoice choice;
-  private final AskedTimes asked;
+  private final LoadedTimes loaded;
   private final Map<Mark, Periods> missing = new LinkedHashMap<>();
+  private Map<String, Long> horizons = Map.of();
 
   RestoreMarks(Gridfold client, SavedReadings saved, RestorePlan plan, RestoreChoice choice) {
     this.client = client;
     this.saved = saved;
     this.plan = plan;
     this.choice = choice;
-    asked = new AskedTimes(client, saved);
+    loaded = new LoadedTimes(client, saved);
   }
 
-  /** Marks the datasets that exist, but not for the readings that they have had or asked for. */
+  /** Marks the datasets that exist, but not for the readings that they are proven to have had. */
   void beginMerges(Listing listing) throws IOException {
     List<String> datasets =
         plan.datasets().stream()
@@ -62,46 +65,33 @@ final class RestoreMarks {
     if (datasets.isEmpty()) {
       return;
     }
-    Function<String, Periods> added = added();
+    Map<String, Periods> added = added(datasets);
     for (String dataset : datasets) {
-      Periods times = plan.times(dataset, added.apply(dataset));
+      Periods times = plan.times(dataset, added.getOrDefault(dataset, Periods.ALL));
       if (!times.isEmpty()) {
         begin(dataset, times, "&id=" + listing.id(dataset));
       }
     }
   }
 
-  private Function<String, Periods> added() throws IOException {
+  private Map<String, Periods> added(List<String> datasets) throws IOException {
+    Service.Catalog catalog;
     try {
-      Service.Catalog catalog = RestoreCommand.catalogOf(client);
-      Function<String, Periods> unknown = saved.newTo(client.clusterId().orElse(""), catalog);
-      return name ->
-          catalog.datasets().stream()
-              .filter(one -> one.name().equals(name))
-              .flatMap(one -> Stream.concat(begunBefore(one), Stream.of(askedBefore(one, catalog))))
-              .reduce(unknown.apply(name), Periods::minus);
+      catalog = RestoreCommand.catalogOf(client);
     } catch (GridfoldException _) {
       // A cluster that has lost readings gives no backup, and may need this restore all the more.
-      return _ -> Periods.ALL;
+      return Map.of();
     }
-  }
-
-  private Periods askedBefore(Service.DatasetInfo dataset, Service.Catalog catalog) {
-    return asked.of(dataset.name(), catalog).minus(Periods.of(0, dataset.droppedBeforeMillis()));
-  }
-
-  /** The times that unfinished runs of this very restore have either loaded or left marked. */
-  private Stream<Periods> begunBefore(Service.DatasetInfo dataset) {
-    var same =
-        Pattern.compile(
-            Pattern.quote(choice.startWord())
-                + "([0-9]{1,19})"
-                + Pattern.quote(sourceWords(dataset.name())));
-
-    return dataset.unrestored().bySource().keySet().stream()
-        .map(same::matcher)
-        .filter(Matcher::matches)
-        .map(mark -> Periods.of(dataset.droppedBeforeMillis(), Long.parseLong(mark.group(1))));
+    var added = new HashMap<String, Periods>();
+    for (Service.DatasetInfo dataset : catalog.datasets()) {
+      if (datasets.contains(dataset.name())) {
+        added.put(
+            dataset.name(),
+            saved.newTo(
+                client.clusterId().orElse(""), catalog, dataset, loaded.before(dataset, catalog)));
+      }
+    }
+    return added;
   }
 
   private String sourceWords(String dataset) {
@@ -145,13 +135,10 @@ final class RestoreMarks {
     }
   }
 
-  /** Takes over the marks that it may end, its own among them, and notes their times. */
+  /** Takes over the marks that it may end, its own among them. */
   void adopt(Listing listing) {
     plan.datasets().forEach(dataset -> missing.putAll(ownMarks(listing, dataset)));
-    asked.note(
-        missing.keySet().stream().map(Mark::dataset).distinct().toList(),
-        listing,
-        choice.periods());
+    horizons = listing.horizons();
   }
 
   private Map<Mark, Periods> ownMarks(Listing listing, String dataset) {
@@ -181,6 +168,7 @@ final class RestoreMarks {
 
   /** Takes each dataset's times of which the cluster has acknowledged every chosen reading. */
   void onWhole(Function<String, Periods> times) {
+    var noted = new HashSet<String>();
     missing.replaceAll((mark, before) -> {
       // What has left a window such as now-1d since the first run is no longer wanted.
       boolean startsAlike = mark.source.startsWith(choice.startWord());
@@ -189,6 +177,10 @@ final class RestoreMarks {
               .apply(mark.dataset)
               .within(startsAlike ? Periods.of(0, choice.times().toMillis()) : choice.periods());
       if (!before.within(whole).isEmpty()) {
+        if (noted.add(mark.dataset)) {
+          var tooOld = Periods.of(0, horizons.getOrDefault(mark.dataset, 0L));
+          loaded.note(mark.dataset, mark.datasetId, whole.within(choice.periods()).minus(tooOld));
+        }
         RestoreCommand.persist(() ->
             client.request(
                 "DELETE", path(mark.dataset, mark.source, whole) + "&id=" + mark.datasetId, null));
@@ -199,9 +191,9 @@ final class RestoreMarks {
 
   /** Those times are whole unless the cluster or the backup awaits another restore for some. */
   void sayLoadedFrom(long fromMillis, Listing listing) {
-    Periods loaded = Periods.of(fromMillis, choice.times().toMillis());
+    Periods times = Periods.of(fromMillis, choice.times().toMillis());
     String line =
-        plan.datasets().stream().allMatch(one -> awaited(one, listing).within(loaded).isEmpty())
+        plan.datasets().stream().allMatch(one -> awaited(one, listing).within(times).isEmpty())
             ? "The data are whole from %s on."
             : "This backup is loaded from %s on, but some of those times await another restore.";
     Progress.say(line.formatted(Instant.ofEpochMilli(fromMillis)));

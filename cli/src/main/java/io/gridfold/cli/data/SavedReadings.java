@@ -5,7 +5,6 @@ import io.gridfold.client.Gridfold;
 import io.gridfold.reading.Periods;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 
 /** What a restore reads: the chosen readings of a single file, or of a repository. */
@@ -22,13 +21,20 @@ interface SavedReadings {
   Map<String, Long> sourcesOf(String dataset);
 
   /**
-   * By dataset, the times that a merge adds to. It only mends those whose readings the dataset has
+   * The times that a merge adds to a dataset. It only mends those whose readings the dataset has
    * had before.
+   *
+   * @param loaded what restores have loaded into it, by their {@link #contentOf}
    */
-  Function<String, Periods> newTo(String cluster, Service.Catalog catalog) throws IOException;
+  Periods newTo(
+      String cluster,
+      Service.Catalog catalog,
+      Service.DatasetInfo dataset,
+      Map<String, Periods> loaded)
+      throws IOException;
 
-  /** A word for a dataset's readings of all times, unless a repository notes their restores. */
-  Optional<String> unnotedContent(String dataset);
+  /** Names the readings of all times that a dataset is filled from, with no underscore. */
+  String contentOf(String dataset);
 
   /** Hears which datasets of which cluster are about to be filled. */
   default void onTargets(Gridfold cluster, Map<String, String> ids) {}

@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's datasets at one cut. */
-final class ClusterState {
+public final class ClusterState {
   final String cluster;
   final Service.Catalog catalog;
   final Moment moment;
@@ -21,12 +21,12 @@ final class ClusterState {
   }
 
   /** The number of the last fall of a dataset's horizon, or 0. */
-  static int lastFall(Service.DatasetInfo dataset) {
+  public static int lastFall(Service.DatasetInfo dataset) {
     return dataset.fallenHorizons().keySet().stream().reduce(0, Math::max);
   }
 
   /** Of the readings that a dataset had just after a fall, it has dropped those before this. */
-  static long droppedBefore(Service.DatasetInfo dataset, int fall) {
+  public static long droppedBefore(Service.DatasetInfo dataset, int fall) {
 
     return dataset.fallenHorizons().entrySet().stream()
         .filter(later -> later.getKey() > fall)

@@ -3,7 +3,6 @@ package io.gridfold.cli.repository;
 import io.gridfold.api.Service;
 import io.gridfold.cli.repository.Restores.Restore;
 import io.gridfold.reading.Hours;
-import io.gridfold.reading.Periods;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -101,7 +100,7 @@ public final class Repository implements Closeable {
   }
 
   /** The backups' numbers, the newest first. */
-  private List<Integer> backups() throws IOException {
+  List<Integer> backups() throws IOException {
     List<Integer> numbers =
         Stream.of(store.list(MANIFESTS), store.list(COPIES))
             .flatMap(sizes -> sizes.keySet().stream())
@@ -312,31 +311,6 @@ public final class Repository implements Closeable {
     store.putIfAbsent(
         RESTORES + "/" + state.cluster + "/" + randomName() + JSON_END,
         toBytes(Map.of("all", restores, "at", state.moment, "ids", ids)));
-  }
-
-  /**
-   * By name, the times of some series that a cluster's datasets would keep, and have neither had
-   * nor asked for.
-   */
-  public Map<String, Periods> newTo(String cluster, Service.Catalog catalog, List<Series> some)
-      throws IOException {
-    var state = new ClusterState(cluster, catalog);
-    Restores living = restores(state, some, _ -> {}).living(state);
-    var times = new TreeMap<String, Periods>();
-    for (Series series : some) {
-      if (state.find(series.source()) == null
-          && state.named(series.name()) instanceof Service.DatasetInfo dataset) {
-        var unasked =
-            new Periods(
-                series.objects().stream()
-                    .flatMap(object ->
-                        object.times().minus(living.askedTimes(object, dataset)).list().stream())
-                    .toList());
-        times.merge(
-            series.name(), unasked.minus(Periods.of(0, dataset.horizonMillis())), Periods::plus);
-      }
-    }
-    return times;
   }
 
   /** The restores of some series that are part of a cluster's history. */

@@ -471,15 +471,57 @@ class ArchiveTest extends BackupRig {
     archive();
     cluster = new MadeUpCluster();
     restore("speed", true);
-    List<Series> saved = newest().series();
-    assertEquals(
-        Map.of("speed", Periods.NONE),
-        new Repository(store).newTo(cluster.id, cluster.catalog(), saved));
+    var loaded =
+        Map.of(
+            wordsOf(newest()),
+            Periods.of(cluster.catalog().datasets().getFirst().horizonMillis(), MadeUpCluster.NOW));
+    assertEquals(Periods.NONE, newTo(newest(), newest().series(), loaded));
     cluster.retain("speed", 0);
-    var tooOld =
-        Periods.of(Hours.hourOf(old.timeMillis()) * Hours.HOUR_MILLIS, old.timeMillis() + 1);
+    assertEquals(hourUpTo(old), newTo(newest(), newest().series(), loaded));
+  }
+
+  private String wordsOf(Manifest backup) {
+    return new ChosenSeries(new Repository(store), backup, living(backup)).words(_ -> true);
+  }
+
+  private Periods newTo(Manifest backup, List<Series> chosen, Map<String, Periods> loaded)
+      throws IOException {
+    return new ChosenSeries(new Repository(store), backup, chosen)
+        .newTo(
+            cluster.id, cluster.catalog(), cluster.catalog().datasets().getFirst(), chosen, loaded);
+  }
+
+  private static Periods hourUpTo(Reading reading) {
+    return Periods.of(
+        Hours.hourOf(reading.timeMillis()) * Hours.HOUR_MILLIS, reading.timeMillis() + 1);
+  }
+
+  @Test
+  void whatALaterBackupHadDroppedIsNewInAnEarlierOne() throws IOException {
+    old = cluster.write("speed", 100);
+    cluster.write("speed", 1);
+    backUp(0);
+    Manifest earlier = newest();
+    cluster.retain("speed", 30);
+    backUp(0);
+    cluster = new MadeUpCluster();
+    cluster.retain("speed", 0);
     assertEquals(
-        Map.of("speed", tooOld), new Repository(store).newTo(cluster.id, cluster.catalog(), saved));
+        hourUpTo(old), newTo(earlier, living(earlier), Map.of(wordsOf(newest()), Periods.ALL)));
+  }
+
+  @Test
+  void onlyLaterObjectsAreNewThoughTheRestoredManifestIsGone() throws IOException {
+    cluster.write("speed", 2);
+    backUp(0);
+    var loaded = Map.of(wordsOf(newest()), Periods.ALL);
+    recent = cluster.write("speed", 1);
+    for (int i = 0; i < 8; i++) {
+      backUp(0);
+    }
+    cluster = new MadeUpCluster();
+    cluster.retain("speed", 0);
+    assertEquals(hourUpTo(recent), newTo(newest(), living(newest()), loaded));
   }
 
   @Test
@@ -538,18 +580,17 @@ class ArchiveTest extends BackupRig {
   }
 
   @Test
-  void aMergeAddsOnlyTheTimesThatNoRestoreHasAskedFor() throws IOException {
+  void aMergeAddsOnlyTheTimesThatNoRestoreHasLoaded() throws IOException {
     old = cluster.write("speed", 2);
     cluster.write("speed", 1);
     backUp(0);
     long fromMillis = old.timeMillis() - 60_000;
-    var unasked = Periods.of(Hours.hourOf(fromMillis) * Hours.HOUR_MILLIS, fromMillis);
+    var unloaded = Periods.of(Hours.hourOf(fromMillis) * Hours.HOUR_MILLIS, fromMillis);
+    var loaded = Map.of(wordsOf(newest()), Periods.of(fromMillis, MadeUpCluster.NOW));
     for (boolean mayWrite : List.of(true, false)) {
       cluster = new MadeUpCluster();
       restore(newest(), living(newest()), fromMillis, mayWrite, false);
-      assertEquals(
-          Map.of("speed", unasked),
-          new Repository(store).newTo(cluster.id, cluster.catalog(), living(newest())));
+      assertEquals(unloaded, newTo(newest(), living(newest()), loaded));
     }
   }
 
