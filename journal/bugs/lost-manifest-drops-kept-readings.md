@@ -13,8 +13,7 @@
 **Cost.** One more small object for each backup, and a second listing wherever there was one of the manifests. A run that cannot write the copy exits with 1, though its backup stands.
 Deleting a manifest no longer takes its backup back. One that 0.5.0 wrote has no copy.
 
-**Still open.** If both files are lost, or the only one of 0.5.0, the next backup deletes whichever of that backup's objects it cannot top up. They look just like those of a run that was killed before its manifest.
-Stopping at such objects would stop backups after a kill, and sparing them would leave a full store full. Neither was built. `OpenBackupBugsTest.aManifestThatIsLostWithItsCopyCostsNoReading` is expected to fail.
+**Later.** [Losing both files](manifest-lost-with-its-copy.md) costs no reading either, and a lost one is written again.
 
 **Test.** `ArchiveTest.oneLostOrDamagedManifestCostsNoReading` and `aNewClusterTakesOverALostManifestsObjects`, seen to fail without the fix. The script holds, also with `--full` and `--damaged`.
 It no longer expects a backup to stop at one damaged file. Three older tests now take the copy away too, and assert what they did.

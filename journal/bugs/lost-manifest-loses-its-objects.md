@@ -8,6 +8,6 @@
 
 **Fix.** A backup's notes of its parts stay until the next manifest, so a run that takes the same number tops them up. That needs the same cluster, `--parallel` and `--full`.
 
-**Later.** Otherwise they were still deleted, so each manifest got [a copy](lost-manifest-drops-kept-readings.md). The notes now count only if that is lost too.
+**Later.** Otherwise they were still deleted, so each manifest got [a copy](lost-manifest-drops-kept-readings.md). If that is lost too, the next backup now [takes the objects in](manifest-lost-with-its-copy.md) under a later number.
 
 **Test.** `ArchiveTest.theNextBackupTakesOverTheObjectsOfALostManifest` fails without the fix.

@@ -61,16 +61,19 @@ public final class BackupRun {
     this.repository = repository;
     this.cluster = cluster;
     this.notes = notes;
-    number = repository.newestBackup() + 1;
+    var lost = LostBackups.in(repository);
+    number = lost.nextNumber();
+    Manifest last;
     try {
-      base = number == 1 ? Manifest.NONE : repository.manifest(number - 1, notes);
+      last = lost.newest() == 0 ? Manifest.NONE : repository.manifest(lost.newest(), notes);
     } catch (DamagedObjectException e) {
       throw new IOException(
           e.getMessage()
               + (e.mayPass() ? ". If that lasts, delete" : ". Delete")
-              + " both. The next backup then builds on the one before, and may delete what only the lost one had",
+              + " both. The next backup then builds on the one before, and keeps the lost one's readings",
           e);
     }
+    base = lost.addTo(last, notes);
     fetcher = new Fetcher(repository, source, cluster, number, notes);
   }
 
@@ -94,6 +97,11 @@ public final class BackupRun {
       }
     } catch (IOException e) {
       notes.accept("Nothing more was deleted from the repository: " + e.getMessage());
+    }
+    try {
+      repository.mendManifests(notes);
+    } catch (IOException e) {
+      notes.accept("An older manifest may be left with no copy: " + e.getMessage());
     }
     return outcome;
   }
@@ -119,19 +127,20 @@ public final class BackupRun {
     var consent = new Consent(operator, base, order, older, before, now.toEpochMilli());
 
     boolean follows = base.cluster().equals(cluster) && base.moment().leadsTo(before.catalog);
-    if (number > 1 && !follows) {
+    if (base.number() > 0 && !follows) {
       notes.accept(
           "The last backup is not of this cluster's history, so this one is full. The older readings stay.");
     }
     boolean fetchesAll = order.full || !follows;
     Set<String> due =
-        number == 1 ? Set.of() : Scrub.aboutToLeave(base, before, order.keepMillis, now);
+        base.number() == 0 ? Set.of() : Scrub.aboutToLeave(base, before, order.keepMillis, now);
     Scrub scrub = scrub(base.objects().toList(), isThere, order, due);
     var mending = new Mending(scrub.damage(), notes);
     Set<Fetcher.Place> places =
         fetchesAll
             ? Set.of()
             : mending.places(older.judged(), before, older.restores, base.damaged());
+    fetcher.begin();
     List<FinishedPart> again = fetcher.fetchAgain(places);
     List<FinishedPart> parts =
         fetcher.fetchAll(adopt(order, fetchesAll ? Moment.EVER : base.moment(), before, isThere));

@@ -95,6 +95,15 @@ final class Fetcher {
     return new ClusterState(cluster, Objects.requireNonNull(latest));
   }
 
+  /** Comes before the first object is written. */
+  void begin() throws StoreException {
+    try {
+      repository.noteRunBegun(number);
+    } catch (IOException e) {
+      throw new StoreException(e);
+    }
+  }
+
   /** All that the cluster holds in some places. */
   List<FinishedPart> fetchAgain(Set<Place> places) throws IOException {
     var parts = new ArrayList<FinishedPart>();
@@ -106,7 +115,7 @@ final class Fetcher {
       var hours = new Hours(part + 1, Hours.MOST_PARTS);
       parts.add(
           finish(
-              new FinishedPart(cluster, hours, true, Moment.EVER, Moment.EVER, Map.of()),
+              new FinishedPart(cluster, hours, true, Moment.EVER, Moment.EVER, Map.of(), Map.of()),
               page -> within(places, page)));
     }
     return parts;
@@ -199,7 +208,7 @@ final class Fetcher {
         writer.add(wanted);
         rows.addAndGet(wanted.rows().size());
       }
-      FinishedPart finished = part.toppedUp(state.moment, writer.finish());
+      FinishedPart finished = part.toppedUp(state, writer.finish());
       if (!finished.objects().isEmpty()) {
         repository.note(number, finished);
       }

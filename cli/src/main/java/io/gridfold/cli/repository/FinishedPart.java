@@ -1,5 +1,8 @@
 package io.gridfold.cli.repository;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.gridfold.api.Service;
 import io.gridfold.reading.Hours;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.stream.Stream;
  *
  * @param mends whether it has only some of those readings, to replace damaged objects
  * @param objects by their datasets' ids
+ * @param datasets a series with no objects for each of those, in case the manifest is lost
  */
 record FinishedPart(
     String cluster,
@@ -20,13 +24,31 @@ record FinishedPart(
     boolean mends,
     Moment since,
     Moment upTo,
-    Map<Integer, List<HourObject>> objects) {
+    Map<Integer, List<HourObject>> objects,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, Series> datasets) {
   static FinishedPart empty(String cluster, Hours hours, Moment since) {
-    return new FinishedPart(cluster, hours, false, since, since, Map.of());
+    return new FinishedPart(cluster, hours, false, since, since, Map.of(), Map.of());
   }
 
-  FinishedPart toppedUp(Moment later, Map<Integer, List<HourObject>> more) {
-    return new FinishedPart(cluster, hours, mends, since, later, join(List.of(objects, more)));
+  FinishedPart toppedUp(ClusterState state, Map<Integer, List<HourObject>> more) {
+    Map<Integer, List<HourObject>> all = join(List.of(objects, more));
+    var described = new TreeMap<>(datasets);
+    for (Service.DatasetInfo dataset : state.catalog.datasets()) {
+      if (all.containsKey(state.idOf(dataset))) {
+        Sighting now = state.sight(dataset);
+        described.put(
+            now.id(),
+            Series.begin(dataset, state.firstSight(dataset), now)
+                .continued(dataset, now, List.of()));
+      }
+    }
+    return new FinishedPart(cluster, hours, mends, since, state.moment, all, described);
+  }
+
+  /** Its objects, each dataset's as a series. */
+  Stream<Series> series() {
+    return datasets.entrySet().stream()
+        .map(one -> one.getValue().with(objects.getOrDefault(one.getKey(), List.of())));
   }
 
   Stream<HourObject> allObjects() {

@@ -33,6 +33,11 @@ public record Manifest(
     return series.stream().flatMap(one -> one.objects().stream());
   }
 
+  Manifest with(List<Series> others) {
+    return new Manifest(
+        format, number, cluster, cut, writer, madeAt, keepMillis, others, checkedUpTo, damaged);
+  }
+
   /** Whether its run knew of no damage. */
   boolean isWhole() {
     return damaged.isEmpty();

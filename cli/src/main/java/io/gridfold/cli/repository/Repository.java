@@ -46,11 +46,14 @@ public final class Repository implements Closeable {
   private static final String MANIFESTS = "manifests";
   private static final String COPIES = "copies";
   private static final String PARTS = "parts";
+  private static final String RUNS = "runs";
   private static final String SWEEPS = "sweeps";
   private static final String RESTORES = "restores";
 
   private static final String READINGS = "readings";
   private static final String JSON_END = ".json.gz";
+  private static final String BEGUN = "-begun";
+  private static final String ENDED = "-ended";
   private static final JsonMapper JSON = new JsonMapper();
   private static final DateTimeFormatter HOUR =
       DateTimeFormatter.ofPattern("uuuu-MM/dd'T'HH", Locale.ROOT).withZone(ZoneOffset.UTC);
@@ -58,7 +61,7 @@ public final class Repository implements Closeable {
   /** Nothing else is ever deleted. */
   private static final Pattern OWN_KEY =
       Pattern.compile(
-          "(?:manifests/|copies/|parts/|sweeps/|readings/[\\w.-]+/[-\\d]+/\\d\\dT\\d\\d-)(\\d{8})(?:-\\w+)?\\.(?:rows|json\\.gz(?:\\.\\w+\\.part)?)");
+          "(?:manifests/|copies/|parts/|runs/|sweeps/|readings/[\\w.-]+/[-\\d]+/\\d\\dT\\d\\d-)(\\d{8})(?:-\\w+)?\\.(?:rows|json\\.gz(?:\\.\\w+\\.part)?)");
 
   /** Another run has taken a backup's number. */
   static final class OvertakenException extends IOException {
@@ -87,6 +90,22 @@ public final class Repository implements Closeable {
         HOUR.format(Instant.ofEpochMilli(hour * Hours.HOUR_MILLIS)),
         backup,
         randomName());
+  }
+
+  /** Of the key of an object of readings. */
+  static String datasetOf(String key) {
+    return key.split("/", -1)[1];
+  }
+
+  /** Of the key of an object of readings. */
+  static long hourOf(String key) {
+    String rest = key.split("/", 3)[2];
+    return Hours.hourOf(
+        HOUR.parse(rest.substring(0, rest.indexOf('T') + 3), Instant::from).toEpochMilli());
+  }
+
+  private static String runKey(int backup, String state) {
+    return String.format(Locale.ROOT, "%s/%08d%s%s", RUNS, backup, state, JSON_END);
   }
 
   private static String manifestKey(String folder, int backup) {
@@ -218,6 +237,55 @@ public final class Repository implements Closeable {
       throw new IOException(store + " does not list the manifest that was just written");
     }
     store.putIfAbsent(manifestKey(COPIES, manifest.number()), bytes);
+    store.putIfAbsent(runKey(manifest.number(), ENDED), toBytes(Map.of()));
+  }
+
+  /** Tells the objects of a run that is killed from those of a backup that loses its manifest. */
+  void noteRunBegun(int backup) throws IOException {
+    store.putIfAbsent(runKey(backup, BEGUN), toBytes(Map.of()));
+  }
+
+  /** The numbers of the backups that were begun, and have not been committed. */
+  Set<Integer> unendedRuns() throws IOException {
+    Set<String> keys = store.list(RUNS).keySet();
+    return keys.stream()
+        .map(Repository::backupOf)
+        .filter(one -> keys.contains(runKey(one, BEGUN)) && !keys.contains(runKey(one, ENDED)))
+        .collect(Collectors.toSet());
+  }
+
+  /** Release 0.5.0 leaves one only if its run has not ended. */
+  boolean hasPartOfFirstFormat(int backup) throws IOException {
+    return notes(PARTS, backup).stream().anyMatch(note -> !note.has("upTo"));
+  }
+
+  /** Of all objects of readings, by their keys. */
+  Map<String, Long> objectSizes() throws IOException {
+    return store.list(READINGS);
+  }
+
+  /** Writes each manifest or copy again that is lost or damaged, if the other is sound. */
+  void mendManifests(Consumer<String> notes) throws IOException {
+    for (int backup : backups().stream().limit(KEPT_MANIFESTS).toList()) {
+      var sound = new ArrayList<String>();
+      var broken = new ArrayList<String>();
+      for (String key : List.of(manifestKey(MANIFESTS, backup), manifestKey(COPIES, backup))) {
+        try {
+          var _ = unzip(key);
+          sound.add(key);
+        } catch (DamagedObjectException e) {
+          if (!e.mayPass()) {
+            broken.add(key);
+          }
+        }
+      }
+      if (!sound.isEmpty() && !broken.isEmpty()) {
+        byte[] bytes = store.read(sound.getFirst(), 0, Integer.MAX_VALUE);
+        store.delete(broken.getFirst());
+        store.putIfAbsent(broken.getFirst(), bytes);
+        notes.accept(broken.getFirst() + " is now written from " + sound.getFirst() + ".");
+      }
+    }
   }
 
   void requireUntaken(int backup) throws IOException {
@@ -233,11 +301,7 @@ public final class Repository implements Closeable {
 
   /** Tells the objects that are listed at their full size, and are not being swept away. */
   Predicate<HourObject> presence(int nextBackup) throws IOException {
-    Map<String, Long> sizes = store.list(READINGS);
-    if (nextBackup == 1 && sizes.keySet().stream().anyMatch(key -> backupOf(key) > 1)) {
-      throw new IOException(
-          store + " has lost its manifests. Put them back, or back up to another place");
-    }
+    Map<String, Long> sizes = objectSizes();
     for (JsonNode sweep : notes(SWEEPS, nextBackup)) {
       sweep.forEach(key -> sizes.remove(key.asString()));
     }
@@ -404,11 +468,11 @@ public final class Repository implements Closeable {
     if (!needed.contains(manifestKey(MANIFESTS, backup))) {
       throw new IOException(store + " no longer lists backup " + backup + " among its newest");
     }
-    // If both manifests are lost, the next backup takes this number, and so tops up its parts.
+    // If both manifests are lost, these tell the next backup what the objects are.
     store.list(PARTS).keySet().stream().filter(key -> backupOf(key) == backup).forEach(needed::add);
     Predicate<String> isSpare =
         key -> backupOf(key) > 0 && backupOf(key) <= backup && !needed.contains(key);
-    for (String folder : List.of(COPIES, MANIFESTS, PARTS, SWEEPS, READINGS)) {
+    for (String folder : List.of(RUNS, COPIES, MANIFESTS, PARTS, SWEEPS, READINGS)) {
       for (String key : store.list(folder).keySet()) {
         if (isSpare.test(key)) {
           store.delete(key);
@@ -425,11 +489,23 @@ public final class Repository implements Closeable {
   }
 
   private JsonNode readJson(String key) throws IOException {
+    try {
+      return JSON.readTree(unzip(key));
+    } catch (JacksonException _) {
+      throw damaged(key);
+    }
+  }
+
+  private DamagedObjectException damaged(String key) {
+    return new DamagedObjectException(store + "/" + key + " is damaged");
+  }
+
+  private byte[] unzip(String key) throws IOException {
     try (var in =
         new GZIPInputStream(new ByteArrayInputStream(store.read(key, 0, Integer.MAX_VALUE)))) {
-      return JSON.readTree(in.readAllBytes());
-    } catch (NoSuchFileException | EOFException | ZipException | JacksonException _) {
-      throw new DamagedObjectException(store + "/" + key + " is damaged");
+      return in.readAllBytes();
+    } catch (NoSuchFileException | EOFException | ZipException _) {
+      throw damaged(key);
     } catch (IOException e) {
       requireInReach();
       throw new DamagedObjectException(String.valueOf(e.getMessage()), e);

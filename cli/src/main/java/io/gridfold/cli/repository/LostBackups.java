@@ -1,0 +1,159 @@
+package io.gridfold.cli.repository;
+
+import io.gridfold.reading.Hours;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The backups after the newest manifest, of which only the objects are left. These may be the only
+ * copies of their readings, so the next backup takes them in as series of their own. Only a run
+ * that is proven not to have ended is no such backup.
+ *
+ * @param newest the last that has a manifest, or 0
+ * @param sizes their objects', by key
+ */
+record LostBackups(Repository repository, int newest, NavigableMap<String, Long> sizes) {
+  /** Is of no cluster's history. */
+  private static final Sighting UNKNOWN = new Sighting("unknown", Moment.EVER, 0, 0, 0);
+
+  private record Source(Sighting first, String name) {}
+
+  static LostBackups in(Repository repository) throws IOException {
+    // In this order, since a run notes its start before its objects and its end after its manifest.
+    var sizes = new TreeMap<>(repository.objectSizes());
+    var unended = repository.unendedRuns();
+    int newest = repository.newestBackup();
+    sizes
+        .keySet()
+        .removeIf(key ->
+            Repository.backupOf(key) <= newest || unended.contains(Repository.backupOf(key)));
+    var lost = new LostBackups(repository, newest, sizes);
+    for (int backup : lost.numbers()) {
+      if (repository.hasPartOfFirstFormat(backup)) {
+        sizes.keySet().removeIf(key -> Repository.backupOf(key) == backup);
+      }
+    }
+    if (newest == 0 && lost.nextNumber() > 2) {
+      throw new IOException(
+          repository + " has lost its manifests. Put them back, or back up to another place");
+    }
+    return lost;
+  }
+
+  private TreeSet<Integer> numbers() {
+    return new TreeSet<>(sizes.keySet().stream().map(Repository::backupOf).toList());
+  }
+
+  /** It is past theirs, so that none of their objects passes for the next run's. */
+  int nextNumber() {
+    return 1 + numbers().stream().reduce(newest, Math::max);
+  }
+
+  /** The newest manifest, with their objects too. */
+  Manifest addTo(Manifest last, Consumer<String> notes) throws IOException {
+    var left = new TreeMap<>(sizes);
+    var noted = new LinkedHashMap<Source, Series>();
+    for (int backup : numbers()) {
+      notes.accept(
+          "Backup %d has left objects but no manifest. Their readings stay.".formatted(backup));
+      repository.finishedParts(backup).stream()
+          .sorted(Comparator.comparingLong(part -> part.upTo().cut()))
+          .flatMap(FinishedPart::series)
+          .map(one -> one.only(object -> left.remove(object.key()) != null))
+          .forEach(one ->
+              noted.merge(
+                  new Source(one.first(), one.name()),
+                  one,
+                  (earlier, later) -> later.with(joined(earlier.objects(), later.objects()))));
+    }
+    var byName = new TreeMap<String, List<HourObject>>();
+    for (String key : left.keySet()) {
+      if (measure(key, notes).orElse(null) instanceof HourObject object) {
+        byName.computeIfAbsent(Repository.datasetOf(key), _ -> new ArrayList<>()).add(object);
+      }
+    }
+    var all = new ArrayList<Series>();
+    byName.forEach((name, objects) -> {
+      all.add(unnoted(name, objects, last));
+      notes.accept(
+          "Nothing tells the tags of that backup's readings of %s, so those have none."
+              .formatted(name));
+    });
+    all.addAll(last.series());
+    noted.values().stream().filter(one -> !one.objects().isEmpty()).forEach(all::add);
+    return last.with(all);
+  }
+
+  private static List<HourObject> joined(List<HourObject> some, List<HourObject> more) {
+    return Stream.concat(some.stream(), more.stream()).toList();
+  }
+
+  /** They are most likely of the dataset that had their name in the backup before. */
+  private static Series unnoted(String name, List<HourObject> objects, Manifest last) {
+    Series before =
+        last.series().reversed().stream()
+            .filter(one -> one.name().equals(name) && !one.deleted())
+            .findFirst()
+            .orElse(null);
+    String id = Series.idFrom(Repository.randomName());
+    return new Series(
+        id,
+        name,
+        before == null ? id : before.family(),
+        UNKNOWN,
+        UNKNOWN,
+        before == null ? List.of() : before.datasets().distinct().toList(),
+        false,
+        before == null ? 0 : before.retentionMillis(),
+        "",
+        "",
+        "",
+        objects);
+  }
+
+  /** Nothing if it is damaged, as a killed run leaves one in a folder. */
+  private Optional<HourObject> measure(String key, Consumer<String> notes) throws IOException {
+    HourObject unread = object(key, 0, (Repository.hourOf(key) + 1) * Hours.HOUR_MILLIS);
+    var times = new LongSummaryStatistics();
+    try {
+      new ObjectReader(repository, List.of(unread))
+          .next(rows ->
+              IntStream.range(0, rows.size()).forEach(row -> times.accept(rows.timeMillis()[row])));
+    } catch (DamagedObjectException e) {
+      if (e.mayPass()) {
+        // The scrub reports it in its turn.
+        return Optional.of(unread);
+      }
+      notes.accept(e.getMessage() + ". It is left out.");
+      return Optional.empty();
+    }
+    return times.getCount() == 0
+        ? Optional.empty()
+        : Optional.of(object(key, times.getCount(), times.getMax() + 1));
+  }
+
+  private HourObject object(String key, long rows, long untilMillis) {
+    return new HourObject(
+        key,
+        Repository.hourOf(key),
+        sizes.getOrDefault(key, 0L),
+        rows,
+        0,
+        0,
+        untilMillis,
+        0,
+        0,
+        HourObject.Fate.LIVING);
+  }
+}

@@ -1,0 +1,162 @@
+package io.gridfold.cli.repository;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.gridfold.cli.repository.MadeUpCluster.Reading;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups after one whose manifest is lost with its copy. */
+class LostBackupsTest extends BackupRig {
+  @Test
+  void aManifestThatIsLostWithItsCopyCostsNoReading() throws IOException {
+    backUp(400);
+    Reading reading = cluster.write("speed", 1);
+    backUp(400);
+    store.objects.remove(store.keys("manifests/").getLast());
+    store.objects.remove(store.keys("copies/").getLast());
+    cluster = new MadeUpCluster();
+    backUp(400);
+    assertEquals(Set.of(reading), kept());
+  }
+
+  /** Release 0.5.0 leaves no notes of its parts. */
+  @ParameterizedTest
+  @CsvSource({"1,true", "1,false", "2,true", "2,false"})
+  void aNewClusterKeepsTheirReadingsForGood(int lost, boolean hasNotes) throws IOException {
+    cluster.declare("speed", "class:car");
+    cluster.write("speed", 3);
+    backUp(0);
+    for (int i = 0; i < lost; i++) {
+      cluster.write("speed", 2);
+      cluster.write("speed", 1);
+      backUp(0);
+    }
+    Map<Reading, Set<String>> all = cluster.readings();
+    loseAfter(1, hasNotes);
+    cluster = new MadeUpCluster();
+    cluster.write("noise", 1);
+    killBackup(0, "parts");
+    cluster.delete("noise");
+    for (int night = 0; night < 9; night++) {
+      backUp(0);
+    }
+    assertEquals(all.keySet(), restorable().keySet());
+    assertEquals(all.size(), newest().objects().mapToLong(HourObject::rows).sum());
+    if (lost == 1 && hasNotes) {
+      assertEquals(all, restorable());
+    }
+  }
+
+  @Test
+  void soItDoesIfTheOnlyBackupIsLost() throws IOException {
+    Reading reading = cluster.write("speed", 1);
+    backUp(0);
+    loseAfter(0, false);
+    cluster = new MadeUpCluster();
+    backUp(0);
+    assertEquals(Set.of(reading), restorable().keySet());
+  }
+
+  @Test
+  void aRepositoryThatHasLostSeveralAndHasNoOtherIsLeftAlone() throws IOException {
+    for (int night = 0; night < 2; night++) {
+      cluster.write("speed", 1);
+      backUp(0);
+    }
+    loseAfter(0, true);
+    List<String> before = store.keys("");
+    assertThrows(IOException.class, () -> backUp(0));
+    assertEquals(before, store.keys(""));
+  }
+
+  @Test
+  void oneThatWasNotWholeCountsToo() throws IOException {
+    cluster.write("noise", 100);
+    backUp(400);
+    cluster.retain("noise", 30);
+    String key = store.keys("/noise/").getFirst();
+    store.flip(key);
+    Reading reading = cluster.write("speed", 1);
+    assertFalse(backUp(400, false));
+    store.flip(key);
+    loseAfter(1, true);
+    cluster = new MadeUpCluster();
+    backUp(400);
+    assertEquals(Set.of(), restorable().get(reading));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theSameClusterKeepsItsTagsAndItsDeletionCounts(boolean hasNotes) throws IOException {
+    cluster.declare("speed", "class:car");
+    cluster.write("speed", 2);
+    cluster.write("noise", 2);
+    backUp(400);
+    cluster.write("speed", 1);
+    cluster.write("noise", 1);
+    backUp(400);
+    Set<Reading> all = cluster.readings().keySet();
+    loseAfter(1, hasNotes);
+    cluster.delete("noise");
+    for (int night = 0; night < 2; night++) {
+      backUp(400);
+      assertEquals(cluster.readings(), restorable());
+      assertEquals(all, kept());
+    }
+    cluster.delete("speed");
+    backUp(400);
+    assertEquals(Map.of(), restorable());
+  }
+
+  @Test
+  void anObjectThatTheLastReleaseLeftCutShortSpoilsNoBackup() throws IOException {
+    cluster.write("speed", 1);
+    killBackup(0, "parts");
+    loseAfter(0, false);
+    store.objects.replaceAll((_, bytes) -> Arrays.copyOf(bytes, bytes.length - 1));
+    backUp(0);
+    assertEquals(cluster.readings(), restorable());
+    assertEquals(1, store.keys(".rows").size());
+  }
+
+  @Test
+  void whatAKilledRunHasLeftStillGoes() throws IOException {
+    backUp(400);
+    cluster.write("speed", 1);
+    killBackup(400, "parts");
+    backUp(400);
+    assertEquals(1, store.keys(".rows").size());
+    assertEquals(List.of(), store.keys("runs/"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"manifests/,true", "manifests/,false", "copies/,true", "copies/,false"})
+  void oneLostOrDamagedFileIsWrittenAgain(String folder, boolean lost) throws IOException {
+    backUp(0);
+    String key = store.keys(folder).getFirst();
+    byte[] sound = store.objects.get(key);
+    store.objects.computeIfPresent(key, (_, _) -> lost ? null : new byte[9]);
+    backUp(0);
+    assertArrayEquals(sound, store.objects.get(key));
+  }
+
+  private void loseAfter(int backup, boolean hasNotes) {
+    store
+        .objects
+        .keySet()
+        .removeIf(key ->
+            Repository.backupOf(key) > backup
+                && key.matches(hasNotes ? "(manifests|copies)/.*" : "(?!readings).*"));
+  }
+}
