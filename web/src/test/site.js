@@ -93,20 +93,20 @@ export const shows = (page, selector, text) =>
   page.locator(selector, { hasText: text }).first().waitFor();
 
 /**
- * Sends a change to a dataset, and again whenever the node asks for that. Any dataset that another
- * test creates outdates a deletion's admin cut.
- * @param {string} method
- * @param {string} path
- * @param {string | null} body
- * @param {Record<string, string>} headers
+ * Deletes a dataset, and asks again while the node wants a newer admin cut. Any dataset that
+ * another test creates outdates the last.
+ * @param {string} dataset
  */
-export const change = (method, path, body = null, headers = {}) =>
-  eventually(`${method} ${path} is taken`, async () => {
-    const reply = await fetch(`${url}/v1/datasets/${path}`, { method, headers, body });
-    assert.ok([200, 409, 428, 429, 503].includes(reply.status), await reply.text());
-    if (method === "DELETE") headers[ADMIN_CUT] = reply.headers.get(ADMIN_CUT) ?? "";
+export function remove(dataset) {
+  /** @type {Record<string, string>} */
+  const headers = {};
+  return eventually(`${dataset} is deleted`, async () => {
+    const reply = await fetch(`${url}/v1/datasets/${dataset}`, { method: "DELETE", headers });
+    assert.ok([200, 409, 428].includes(reply.status), await reply.text());
+    headers[ADMIN_CUT] = reply.headers.get(ADMIN_CUT) ?? "";
     return reply.ok;
   });
+}
 
 /** @type {(dataset: string, rows: string, header?: string) => Promise<void>} */
 export async function write(dataset, rows, header = HEADER) {
@@ -123,7 +123,11 @@ export async function write(dataset, rows, header = HEADER) {
  * @type {(dataset: string, rows: string[]) => Promise<void>}
  */
 export async function writeTagged(dataset, rows) {
-  await change("PUT", `${dataset}/tags`, '{"heading": "angle", "class": ["car", "truck"]}');
+  const reply = await fetch(`${url}/v1/datasets/${dataset}/tags`, {
+    method: "PUT",
+    body: '{"heading": "angle", "class": ["car", "truck"]}',
+  });
+  assert.equal(reply.status, 200, await reply.text());
   await write(dataset, rows.join(""), "sensor,value,heading,class,time,lat,lon\n");
 }
 

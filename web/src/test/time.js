@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { request } from "node:http";
 import { eventually } from "./nodes.js";
-import { BERLIN, change, HEADER, pageTest, shows, town, url, write } from "./site.js";
+import { BERLIN, HEADER, pageTest, remove, shows, town, url, write } from "./site.js";
 
 /**
  * Runs in the browser, and counts the columns of pixels that have both lines, and those of them
@@ -127,7 +127,7 @@ export function testTime() {
     await pastShows(/average100maximum100last week90/);
     await write("revised", `late,${old},50,10,20\n`);
     await pastShows(/average60maximum100last week90/);
-    await change("DELETE", "revised");
+    await remove("revised");
     // A plain write starts it again. One of fetch's kept connections would get a 503 first.
     const again = request(`${url}/v1/datasets/revised/readings`, {
       method: "POST",

@@ -282,9 +282,10 @@ class HotIndexTest {
   }
 
   /** Expected to fail, so it counts as skipped. It fails once the limit holds. */
-  @Test
-  void aSearchAmidDisorderScansATwentiethOfItsRows() {
-    Totals recent = recentTotalsAmid(Habit.SENT_AGAIN);
+  @ParameterizedTest
+  @EnumSource(names = {"SENT_AGAIN", "RESUMES"})
+  void aSearchAmidDisorderScansATwentiethOfItsRows(Habit habit) {
+    Totals recent = recentTotalsAmid(habit);
     assertThrows(
         AssertionError.class,
         () -> assertTrue(recent.rowsScanned() < recent.count(0) / 20),

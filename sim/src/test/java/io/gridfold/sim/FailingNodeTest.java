@@ -39,8 +39,6 @@ final class FailingNodeTest {
   @Test
   void butNotOneThatIsRestartedAFewTimes() {
     Member restarted = health.inLedger("member").getFirst();
-    // Its first start would otherwise be brief too, and lengthen the series.
-    scene.world.runFor(6 * SECONDS);
     crashFor(restarted, 7 * SECONDS);
     scene.feed(leader, 20 * SECONDS);
     assertTrue(health.inLedger("member", "leader").contains(restarted));

@@ -25,7 +25,6 @@ class IncrementTest {
   private final List<String> written = new ArrayList<>();
   private final List<Long> cutsBefore = new ArrayList<>();
 
-  /** A head's rows share one cut, and so do a slab's. A tiny slab has about 80. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anIncrementIsWholeAndSmallAfterAHandOverAndADrain(boolean slabs) {
@@ -46,9 +45,7 @@ class IncrementTest {
       List<String> added = written.subList(ROWS * write, written.size());
       List<String> found = rig.audit().storedSince(cutsBefore.get(write), write % 3);
       assertTrue(found.containsAll(added), "readings after write " + write + " were missed");
-      assertTrue(
-          found.size() < 3 * added.size() + (slabs ? 80 : 0),
-          found.size() + " for " + added.size());
+      assertTrue(found.size() < 3 * added.size(), found.size() + " for " + added.size());
     }
   }
 

@@ -110,8 +110,7 @@ class LargeClusterTest {
 
   @Test
   void aFullLayerGoesOnWhereItWasAndItsHomesAreTold() {
-    // With a shorter look at the feed, the first layer is often uneven by chance.
-    start(SETTINGS.with("tileMaxRows", 700L).with("retileNanos", 4 * SECONDS));
+    start(SETTINGS.with("tileMaxRows", 700L));
     Member node = scene.nodes().getLast();
     List<Service.Home> before = homes(node);
     int tiles = scene.status().tileCount();

@@ -114,14 +114,7 @@ final class PairTest {
   /** Reading the files takes minutes here. A proxy needs both nodes meanwhile. */
   @Test
   void aRestartedPairServesAtOnceAndIsReadyOnceItHasCheckedItsFiles() {
-    start(Scene.oneTile().with("copyBytesPerSecond", 1L << 8).with("scrubNanos", NEVER));
-    for (int i = 0; i < 40; i++) {
-      scene.write(leader, scene.newReadings(20));
-    }
-    scene.awaitTrim();
-    leave();
-    health.awaitPair(scene.world.nowNanos());
-    List.of(leader, other).forEach(node -> node.host().reboot());
+    rebootAPair(Scene.oneTile().with("copyBytesPerSecond", 1L << 8));
     long dueNanos = scene.world.nowNanos() + 5 * SECONDS;
     assertTrue(scene.world.runUntil(() -> leader.serves() && other.serves(), 5 * SECONDS));
     for (Member node : List.of(leader, other)) {
@@ -136,6 +129,16 @@ final class PairTest {
       assertTrue(leader.serves() && other.serves(), "one declines requests");
       assertTrue(i < 20_000, "one stays unready");
       scene.world.runFor(SECONDS / 10);
+    }
+  }
+
+  @Test
+  void bothAreReadyWithinFiveSecondsIfTheirFilesAreQuickToCheck() {
+    rebootAPair(Scene.oneTile());
+    assertTrue(scene.world.runUntil(() -> leader.isReady() && other.isReady(), 5 * SECONDS));
+    for (Member node : List.of(leader, other)) {
+      scene.write(node, scene.newReadings(5));
+      scene.export(node);
     }
   }
 
@@ -197,6 +200,17 @@ final class PairTest {
     other = health.inLedger("member").getFirst();
     absent = health.inLedger("member").getLast();
     scene.write(leader, scene.newReadings(20));
+  }
+
+  private void rebootAPair(Settings settings) {
+    start(settings.with("scrubNanos", NEVER));
+    for (int i = 0; i < 40; i++) {
+      scene.write(leader, scene.newReadings(20));
+    }
+    scene.awaitTrim();
+    leave();
+    health.awaitPair(scene.world.nowNanos());
+    List.of(leader, other).forEach(node -> node.host().reboot());
   }
 
   private void leave() {

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.ClusterStatus.TileStatus;
 import io.gridfold.intake.IntakeMessage;
-import io.gridfold.ledger.Beat;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.merge.MergeMessage;
 import io.gridfold.reading.Box;
@@ -256,9 +255,7 @@ class WriteCreditTest {
         feed.acknowledgedRows() - earlyRows >= 1.97 * Feed.USUAL_ROWS_PER_SECOND, feed::toString);
     long endNanos = scene.world.nowNanos();
     feed.stop();
-    assertTrue(
-        scene.world.nowNanos() - endNanos < Beat.LOADED_NANOS + 15 * MILLIS,
-        "the last writes waited");
+    assertTrue(scene.world.nowNanos() - endNanos < 20 * MILLIS, "the last writes waited");
     assertEquals(0, feed.refused(), feed::toString);
   }
 

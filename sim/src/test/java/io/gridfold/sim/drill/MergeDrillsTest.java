@@ -18,8 +18,7 @@ class MergeDrillsTest {
   void theWholeFeedLandsInTwoCellsThatSplitWhileWritesContinue() {
     Report report = MergeDrills.hotCell(new World(1), 400_000, 1);
     assertTrue(report.get("cell splits while writes went on") > 500, report::toString);
-    // All but those of the last 40 ms, which is what an acknowledgement may take under load.
-    assertTrue(report.get("rows acknowledged meanwhile") > 384_000, report::toString);
+    assertTrue(report.get("rows acknowledged meanwhile") > 390_000, report::toString);
     assertEveryQueryWasExact(report);
   }
 
