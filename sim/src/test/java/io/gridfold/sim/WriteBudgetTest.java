@@ -7,8 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.RowsCodec;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.fault.SlowSearches;
+import io.gridfold.sim.fault.Swamp;
+import io.gridfold.sim.world.Costly;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +20,9 @@ import org.junit.jupiter.api.Test;
 class WriteBudgetTest {
   /** Beside so many rows, 2,000 queries a second take all that is left of the cores. */
   private static final int LIMIT_ROWS_PER_SECOND = 10_000;
+
+  /** At the limit, rows take two thirds of two cores, and two fifths of that to apply and fold. */
+  private static final long ROW_NANOS = 2 * SECONDS * 4 / 15 / LIMIT_ROWS_PER_SECOND;
 
   private final Scene scene = new Scene(1, Feed.settings(), 3);
   private final List<Long> queryMillis = new ArrayList<>();
@@ -28,7 +34,7 @@ class WriteBudgetTest {
     scene.write(scene.rig.anyNode(), scene.newReadings(1));
     scene.world.setSearchCost((_, _) -> searchNanos);
     var feed = new Feed(scene.rig, "d", scene.nodes(), 2 * LIMIT_ROWS_PER_SECOND, 0);
-    chargeFor(feed, 0);
+    setRowCost(ROW_NANOS);
     askBeside(feed, 4);
     feed.startCounting();
     queryMillis.clear();
@@ -44,7 +50,7 @@ class WriteBudgetTest {
   void aFloodOfQueriesLeavesTheFeedItsUsualRate() {
     scene.write(scene.rig.anyNode(), scene.newReadings(1));
     var feed = new Feed(scene.rig, "d", scene.nodes(), LIMIT_ROWS_PER_SECOND, 0);
-    chargeFor(feed, 0);
+    setRowCost(ROW_NANOS);
     scene.world.runFor(20 * SECONDS);
     feed.startCounting();
     SlowSearches.start(scene.world, Integer.MAX_VALUE, 4 * MILLIS);
@@ -62,19 +68,23 @@ class WriteBudgetTest {
     SlowSearches.start(scene.world, Integer.MAX_VALUE, 4 * MILLIS);
     ask(4_000, 2_000);
     feed.startCounting();
-    chargeFor(feed, 0);
-    chargeFor(feed, 0);
+    setRowCost(2 * ROW_NANOS);
     ask(4_000, 3_000);
     assertEquals(0, feed.refused(), feed::toString);
     assertTrue(feed.millis(0.99) <= 100, feed::toString);
   }
 
-  /** At the limit, rows take two thirds of two cores, and two fifths of that to apply and fold. */
-  private void chargeFor(Feed feed, long chargedRows) {
-    long rows = feed.acknowledgedRows();
-    long nanos = Math.max(0, rows - chargedRows) * 2 * SECONDS * 4 / 15 / LIMIT_ROWS_PER_SECOND;
-    scene.nodes().forEach(node -> node.load().chargeFeed(0, nanos));
-    scene.world.after(10 * MILLIS, () -> chargeFor(feed, rows));
+  /** The nodes are not told of it, but must measure it. */
+  private void setRowCost(long nanos) {
+    scene
+        .world
+        .network()
+        .setWrapper((to, message) ->
+            Swamp.withParts(
+                message,
+                parts ->
+                    new Costly<>(to, parts, rows -> nanos * RowsCodec.decode(rows).size())
+                        .onlyMeasured()));
   }
 
   /** A search takes a millisecond of whatever the last half second's rows have left. */

@@ -1,7 +1,6 @@
 package io.gridfold.sim.cluster;
 
 import io.gridfold.api.Service;
-import io.gridfold.env.CoreLoad;
 import io.gridfold.env.Env;
 import io.gridfold.identity.Contacts;
 import io.gridfold.ledger.LedgerView;
@@ -10,7 +9,6 @@ import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.sim.world.Host;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +27,6 @@ public final class Member {
   private final Host host;
   private NodeConfig config;
   private Settings settings;
-  private @Nullable CoreLoad load;
   private @Nullable Service service;
   private Consumer<Node> preparation = _ -> {};
 
@@ -58,11 +55,6 @@ public final class Member {
   /** The running process's service. */
   public Optional<Service> service() {
     return host.isUp() ? Optional.ofNullable(service) : Optional.empty();
-  }
-
-  /** That of its latest process. */
-  public CoreLoad load() {
-    return Objects.requireNonNull(load);
   }
 
   public boolean serves() {
@@ -118,7 +110,6 @@ public final class Member {
     service = null;
     host.start(env -> {
       var node = new Node(env, config, settings.tuning(), settings.store());
-      load = env.queryLoops().load();
       watcher.onStart(this, env);
       preparation.accept(node);
       node.start(watcher::onLedger);

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Nodes that are short of CPU, as after a cold start under load. Writing rows into tiles takes them
@@ -70,17 +71,19 @@ public final class Swamp {
     return burstAtNanos.getOrDefault(from, now) - now;
   }
 
-  /** The only pool task that reads a slice's rows is the tile's writer. */
   private Message wrap(Host to, Message message) {
-    return message instanceof Slices slices && slow.contains(to)
+    return slow.contains(to)
+        ? withParts(message, parts -> new Costly<>(to, parts, this::costNanos).until(() -> mended))
+        : message;
+  }
+
+  /** Replaces the rows of any slices. The only pool task that reads those is the tile's writer. */
+  public static Message withParts(Message message, UnaryOperator<List<byte[]>> change) {
+    return message instanceof Slices slices
         ? new Slices(
             slices.mapCut(),
             slices.slices().stream()
-                .map(slice ->
-                    new Slice(
-                        slice.chunk(),
-                        slice.tile(),
-                        new Costly<>(to, slice.parts(), this::costNanos).until(() -> mended)))
+                .map(slice -> new Slice(slice.chunk(), slice.tile(), change.apply(slice.parts())))
                 .toList())
         : message;
   }

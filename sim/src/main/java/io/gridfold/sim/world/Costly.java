@@ -14,6 +14,7 @@ public final class Costly<T> extends AbstractList<T> {
   private final List<T> items;
   private final long[] nanos;
   private BooleanSupplier free = () -> false;
+  private boolean takesTime = true;
 
   /** Items that already cost another host something now cost only this one. */
   public Costly(Host host, List<T> items, ToLongFunction<T> costNanos) {
@@ -28,10 +29,20 @@ public final class Costly<T> extends AbstractList<T> {
     return this;
   }
 
+  /** Makes the cost show on the CPU clock instead, and delay nothing. */
+  public Costly<T> onlyMeasured() {
+    takesTime = false;
+    return this;
+  }
+
   @Override
   public T get(int index) {
     if (nanos[index] > 0 && !free.getAsBoolean()) {
-      host.charge(nanos[index]);
+      if (takesTime) {
+        host.charge(nanos[index]);
+      } else {
+        host.cpuNanos += nanos[index];
+      }
     }
     return items.get(index);
   }

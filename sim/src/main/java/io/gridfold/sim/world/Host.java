@@ -35,6 +35,10 @@ public final class Host {
   double stallChance;
   long stallNanos = 1;
   long syncNanos;
+
+  /** What the threads' CPU clocks show, unless the cores are limited. */
+  long cpuNanos;
+
   Voucher voucher = Voucher.onHeap();
 
   Host(World world, int index, String label, NodeId id) {

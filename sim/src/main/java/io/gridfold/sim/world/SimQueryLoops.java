@@ -24,7 +24,7 @@ final class SimQueryLoops implements QueryLoops {
   SimQueryLoops(SimProcess process) {
     this.process = process;
     loops = List.of(new SimLoop(process), new SimLoop(process));
-    load = new CoreLoad(process::nanoTime, () -> 0);
+    load = new CoreLoad(process::nanoTime, () -> process.host.cpuNanos);
   }
 
   @Override
