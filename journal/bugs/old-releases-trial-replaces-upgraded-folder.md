@@ -12,3 +12,4 @@ That took a reboot, or one failed start before.
 **Cost.** The older bug is open again. It is a refusal, where this was a wrong answer.
 
 **Test.** `known-issues/old-releases-trial-replaces-upgraded-folder.py`, also with `--no-reboot`. It needs a built 0.5.0.
+`EarlierReleasesTrialTest` needs none: it simulates the starts on a folder that 0.5.0 wrote. With the undone fix put back, both its cases count 630 of 830 readings.

@@ -80,6 +80,29 @@ class HeartbeatTrustTest {
 
   @Test
   void aFullBufferIsTrimmedOnTheWordOfTwoMachinesAndNotOfTwoNodes() {
+    Trimmer trimmer = fillTheBuffer();
+    beat(A1);
+    beat(A2);
+    leader.commit(trimmer::plan);
+    assertEquals(0, map.header().trim());
+
+    beat(B);
+    leader.commit(trimmer::plan);
+    assertEquals(2, map.header().trim());
+  }
+
+  /** No trim waits for the third copy of a replica that lacks the tile. */
+  @Test
+  void norDoTwoNodesSufficeOnceTheThirdReplicaHasLostItsCopy() {
+    Trimmer trimmer = fillTheBuffer();
+    beat(A1);
+    beat(A2);
+    leader.beat(B, Feature.LEVEL, null, List.of(1));
+    leader.commit(trimmer::plan);
+    assertEquals(0, map.header().trimOf(1));
+  }
+
+  private Trimmer fillTheBuffer() {
     var trimmer = new Trimmer(leader.context, leader.heartbeats);
     leader.nowNanos += leader.context.tuning().checkpointNanos();
     var chunks =
@@ -95,15 +118,7 @@ class HeartbeatTrustTest {
             A1,
             new LedgerMessage.Entries(
                 0, 2, List.of(Entry.next(leader.context, chunks, null).encode())));
-
-    beat(A1);
-    beat(A2);
-    leader.commit(trimmer::plan);
-    assertEquals(0, map.header().trim());
-
-    beat(B);
-    leader.commit(trimmer::plan);
-    assertEquals(2, map.header().trim());
+    return trimmer;
   }
 
   private void beat(NodeId node) {
