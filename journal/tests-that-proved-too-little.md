@@ -40,11 +40,31 @@ Three bugs were added, and are caught: `doubt-a-checkpoint-that-is-newer-than-it
 | `IdleNodesTest` | The case of three founders was dropped | It is back. Two shared machines then get a voter, and 4 replicas where the others have 7. Placement means that, so only those two may have fewer | 8 other seeds |
 | `NamesakeTest`'s saved seeds | They go idle | `StampsTest` stages a checkpoint that is newer than its note | its planted bug; 8 other seeds |
 | `DamagedFolderIT` | Its slab might lose no reading | It looks for a page that is needed, and demands a loss | once |
-| `WriteBudgetTest` | It is told the feed's cost, so nothing tested measuring that. Untold, one case still fails | `CoreLoadTest` tests the measuring, but not its wiring | once |
 | the scripts' `must` | It retried any 409 or 428 | Only for a deletion or a retention: one 428, and then 409s | `recover-revives-deleted-dataset` |
 | `seeds-file-leads-trial-to-live` | The trial need not get ready | It copies all three folders, and must | held |
 | `paused-node-stops-no-old-founder` | The founders' counts were not checked | They must be exactly their own fork's, or be refused | held |
 | the map's revised past | Its write was given a header | It is a plain write again, on a new connection. A kept one still gets its 503 | once |
+
+## The old forms, run again
+
+Each old form was run on 07ccea4e, with its own seed.
+
+| test | its old form | now |
+| --- | --- | --- |
+| `FailingNodeTest`, `LargeClusterTest` | passes with no quiet 6 s, and with a look of 1 s at the feed | Restored. They once failed by chance, so a change of timing may fail them |
+| `MergeDrillsTest` | passes with 390,000 rows | Restored. Six seeds gave 389,000 to 396,000, which is [the beat's](one-beat.md) cost, so it is near its limit |
+| the pair in `WriteCreditTest` | passes with 20 ms | Restored. That rests on the phase of the beat |
+| `IncrementTest` | passes with slabs too | Restored |
+| `CutsAndTagsTest` | passes without slabs, where its feed had come to fold at each cut. With slabs it fails | The old feed is back as a further case, on five fixed seeds; 120 random ones passed too. The limit with slabs is [an open bug](bugs/increments-repeat-a-heads-rows.md) |
+| `HotIndexTest` | fails: amid disorder a search scans 21 to 24% of its rows, for a twentieth | Both old cases are expected to fail. It is the price of [side runs](side-runs.md), and no fix was tried |
+| the map's declarations | passes with one `PUT` | Restored. The deletion is no longer sent again after a 429 or 503 either |
+| `WriteBudgetTest` | fails one case, with refused queries | **Its world was wrong.** Rows slowed its searches, while the simulated CPU clock stood at 0, so the nodes measured a feed that costs nothing. The same cost now shows on that clock as a tile reads its rows, and the nodes are told nothing. All limits are the old ones. The case fails if `Bundler` does not measure |
+| `PairTest` | fails: the two are not ready in 5 s, with minutes of files to read | **It was wrong.** Neither node can know that its files are sound, and [a script that trusts `/readyz` then destroys the last copy](bugs/ready-beside-the-last-sound-copy.md), as `MayStopTest` shows. A new case has the old steps and limit at the usual pace of reading |
+| `LoadShedderTest`, 500 clients for 100 s | fails: it sheds from the 61st second | **It was wrong.** It came with 1e21ffd3, which deleted three older cases that are now back. One of those has 256 such clients, with the same cost and rate and half the wait, and demands shedding after 60 s, give or take 1. A node that met both would refuse the lighter load and take the heavier. The case keeps its load for 59 s |
+
+Two fixes had no test in CI. `WritersTest` now fails if `chaos` repeats a write at a node that is starting, or does not at a ready one.
+`EarlierReleasesTrialTest` fails if [the undone fix for a stale voucher](bugs/old-releases-trial-replaces-upgraded-folder.md) returns.
+Three open bugs got tests of their own: [a copy's pace](bugs/copy-exceeds-its-pace.md), [its installing](bugs/installed-copy-begins-again.md) and [four times the load](bugs/four-times-the-load-collapses.md).
 
 ## Left as they are
 
@@ -53,11 +73,7 @@ Three bugs were added, and are caught: `doubt-a-checkpoint-that-is-newer-than-it
 | `known-issues/run` | It already fails when a fixed bug's script makes no trial |
 | three outside scripts that make no trial | `DeafLeaderTest` and `NewTilesTest` cover two of their bugs, as the new planted bugs show. The map's test above covers the third, by reading |
 | `NewLayersTest` | Its old window is back as [a known issue](bugs/small-nodes-dip-while-cuts-are-slow.md). The wider one failed on 1 other seed of 6, so a change of timing may fail it |
-| `FailingNodeTest`, `LargeClusterTest` | Their old forms passed on 8 other seeds, so the edits hide no fault today. They once failed by chance, and would again |
 | `DistantMachineTest` | It passed on 6 other seeds |
-| `MergeDrillsTest` | Six seeds gave 389,000 to 396,000 rows, around the old limit of 390,000. That is [the beat's](one-beat.md) cost |
-| `HotIndexTest` | The old limit of a twentieth still fails: amid disorder a search scans 21 to 24% of its rows. That costs only time, and is the price of [side runs](side-runs.md). No fix was tried. `aSearchAmidDisorderScansATwentiethOfItsRows` is expected to fail |
-| `IncrementTest`, `CutsAndTagsTest` | Without slabs they keep the old limit. With them a head's rows share a cut, and no row may be missing |
 | [the race in `Link.prefer`](bugs/a-link-named-a-process-that-it-had-left.md) | No test forces it yet. A connection must open between a call and the task that it queues |
 | `HarmedFilesTest` | `LoneLogTest` flips every bit |
 | three scripts of mixed folders that went from three nodes to one | `TwoForksTest.soIsAPartOfAFolder` mixes folders among three and five nodes, but only in the simulation |

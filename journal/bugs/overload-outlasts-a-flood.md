@@ -36,7 +36,7 @@ A **stall** pauses all nodes for 8 s at half of both limits, which is like four 
 | `queriesStayQuickInAFloodOfRows`, `aLateFeedAfterAFloodCostsNoQuery` | The fourth row passes both, but fails the test of stored floods. Each rule that is kinder to queries keeps a feed behind for longer, where its rows cost more. Cheaper late rows would help both sides |
 | `aFeedIsHeldOnceItOutgrowsTheMemory` | It waits for the disk. The fourth row refused no query in place of 2,895, but had a p99 of 1,122 ms and 4,557 failed attempts to write |
 
-The [lasting collapses at four times the load](../getting-into-four-times-the-load.md#three-runs-of-a3720bc6-not-held) also waited for the disk, so the last test stands for them. Their runs, with 18 minutes stored, have not been repeated without the made-up searches.
+The [lasting collapses at four times the load](../getting-into-four-times-the-load.md#three-runs-of-a3720bc6-not-held) also waited for the disk, and have [a test of their own](four-times-the-load-collapses.md). Their runs, with 18 minutes stored, have not been repeated without the made-up searches.
 
 **A short form collapses on real nodes, with memory to spare.** Three cold nodes of two cores got `bench --memory=6g --scale=2 --preload=0s --warm-up=60s --seed=7`. Nearly every query was missed, most with no reply and not 429, and so they were on 915fcda0.
 Alternating runs on a quiet machine, with `--warm-up=45s --duration=20s`, show that **the fixes move this collapse from the queries to the feed.** Neither build holds the load, and the generator was late in every run.

@@ -58,6 +58,12 @@ class CollapsesTest {
   }
 
   @Test
+  @ExpectedToFail("small queries: afterwards, failed")
+  void fourTimesTheLoadIsHeldSoonAfterItsQueriesBegin() {
+    assertMeetsItsGoals(Collapse.FOUR_TIMES_THE_LOAD, true);
+  }
+
+  @Test
   @ExpectedToFail("small queries: ms of failures")
   void requestsWorkFifteenSecondsAfterAPowerLoss() {
     assertMeetsItsGoals(Collapse.SLOW_AFTER_POWER_LOSS, true);

@@ -13,6 +13,7 @@ import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;
+import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage;
 import java.util.ArrayList;
@@ -20,7 +21,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -190,6 +193,16 @@ class SlowCopyTest {
 
   @Test
   void aFewOfThemNeverMakeItExceedItsPace() {
+    assertKeepsItsPace(1);
+  }
+
+  @Test
+  @ExpectedToFail("bytes in two seconds")
+  void manyLateRowsNeverMakeACopyExceedItsPace() {
+    assertKeepsItsPace(10);
+  }
+
+  private static void assertKeepsItsPace(int lateRowsInARequest) {
     Scene scene = loseAReplica(CRAWLING, 1, 1L << 30);
     List<TileMessage.CopyOffer> offers = offers(scene);
     Member gateway = scene.rig.anyNode();
@@ -200,7 +213,7 @@ class SlowCopyTest {
             () -> {
               copiedBytes.add(scene.world.meters().count("gridfold_copied_bytes_total"));
               var readings = new ArrayList<>(scene.newReadings(20));
-              readings.add(lateReadings(scene).getFirst());
+              readings.addAll(lateReadings(scene).subList(0, lateRowsInARequest));
               scene.rig.client().write(gateway, scene.dataset.newBatch(readings), _ -> {});
             }));
     copiedBytes.add(scene.world.meters().count("gridfold_copied_bytes_total"));
@@ -217,6 +230,19 @@ class SlowCopyTest {
 
   @Test
   void aLateRowThatIsTrimmedWhileItIsVerifiedDoesNotMakeItBeginAgain() {
+    Scene scene = fetchOnceAmidALateRow(SimDisk::onRead);
+    assertIsCopiedOnce(scene);
+    scene.finish();
+  }
+
+  @Test
+  @ExpectedToFail("copies ==> expected: <1>")
+  void aLateRowThatIsTrimmedWhileACopyIsRenamedDoesNotMakeItBeginAgain() {
+    fetchOnceAmidALateRow(SimDisk::onRename).finish();
+  }
+
+  /** The first such call on an incoming file takes ten seconds. */
+  private static Scene fetchOnceAmidALateRow(BiConsumer<SimDisk, Consumer<String>> slowCall) {
     var scene = new Scene(1, SETTINGS, 4);
     scene.write(scene.rig.anyNode(), scene.newReadings(400));
     scene.awaitTrim();
@@ -224,26 +250,26 @@ class SlowCopyTest {
     Member gateway = replicas.getFirst();
     Host spare =
         scene.nodes().stream().filter(node -> !replicas.contains(node)).findAny().get().host();
-    var verifying = new AtomicBoolean();
-    spare
-        .disk()
-        .onRead(path -> {
-          if (path.contains("incoming") && !verifying.getAndSet(true)) {
+    var slowed = new AtomicBoolean();
+    slowCall.accept(
+        spare.disk(),
+        path -> {
+          if (path.contains("incoming") && !slowed.getAndSet(true)) {
             spare.charge(10 * SECONDS);
           }
         });
     List<TileMessage.CopyOffer> offers = offers(scene);
     loseAReplica(scene, 1L << 30);
-    for (int i = 0; i < 60 && !verifying.get(); i++) {
+    for (int i = 0; i < 60 && !slowed.get(); i++) {
       scene.feed(gateway, SECONDS);
     }
-    assertTrue(verifying.get());
+    assertTrue(slowed.get());
     scene.write(gateway, lateReadings(scene));
     scene.feed(gateway, 25 * SECONDS);
 
-    assertIsCopiedOnce(scene);
+    assertEquals(1, scene.world.meters().count("gridfold_tile_copies_total"), "copies");
     assertEquals(bytes(offers), scene.world.meters().count("gridfold_copied_bytes_total"));
-    scene.finish();
+    return scene;
   }
 
   @ParameterizedTest

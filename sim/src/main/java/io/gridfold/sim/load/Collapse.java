@@ -13,6 +13,7 @@ public enum Collapse {
   RETRIES_AFTER_TWO_FLOODS,
   COLD_QUERIES,
   FEED_OUTGROWS_MEMORY,
+  FOUR_TIMES_THE_LOAD,
   SLOW_AFTER_POWER_LOSS,
   SLOW_TO_RETURN,
   ONE_FAULT_UNDER_LOAD,
@@ -41,6 +42,7 @@ public enum Collapse {
         case RETRIES_AFTER_TWO_FLOODS -> Floods.queriesThenRows(site, goals, triggered, false);
         case COLD_QUERIES -> Floods.coldQueries(site, goals, triggered);
         case FEED_OUTGROWS_MEMORY -> Floods.feedOutgrowsMemory(site, goals, triggered);
+        case FOUR_TIMES_THE_LOAD -> Floods.fourTimesTheLoad(site, goals, triggered);
         case SLOW_AFTER_POWER_LOSS -> Restarts.powerLoss(site, goals, triggered);
         case SLOW_TO_RETURN -> Restarts.oneRestart(site, goals, triggered);
         case ONE_FAULT_UNDER_LOAD -> Restarts.oneFault(site, goals, triggered);

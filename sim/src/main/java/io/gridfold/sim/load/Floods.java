@@ -119,6 +119,28 @@ final class Floods {
     site.hardware.limitPageCache(Long.MAX_VALUE);
   }
 
+  /**
+   * Queries begin at four times their usual rate, beside as heavy a feed that has outgrown the
+   * memory. A twelfth of the memory keeps the run short, and the control has all of it.
+   */
+  static void fourTimesTheLoad(Site site, Goals goals, boolean triggered) {
+    if (triggered) {
+      Settings usual = site.size.settings();
+      site.resize(
+          usual
+              .with("hotBytes", usual.store().hotBytes() / 12)
+              .with("cacheBytes", usual.store().cacheBytes() / 12));
+    }
+    site.preload(4 * site.size.rowsPerSecond(), 20);
+    if (triggered) {
+      site.hardware.limitPageCache(PAGE_CACHE_BYTES / 12);
+    }
+    site.dashboards.setRate(4 * site.size.queriesPerSecond());
+    site.run("first queries", 5);
+    goals.holds(site.run("afterwards", 5));
+    site.hardware.limitPageCache(Long.MAX_VALUE);
+  }
+
   private static Phase floodOfRows(Site site, int rowsPerSecond, int seconds) {
     Cars cars = site.feed(rowsPerSecond, 0);
     Phase flood = site.run("flood of rows", seconds);

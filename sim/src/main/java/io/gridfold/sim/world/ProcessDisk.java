@@ -185,6 +185,7 @@ final class ProcessDisk implements Disk {
 
   @Override
   public void rename(String from, String to) {
+    disk.onRename.accept(from);
     disk.names.link(from, to, existing(from));
   }
 

@@ -24,6 +24,7 @@ public final class SimDisk {
 
   final Names names = new Names();
   Consumer<String> onRead = _ -> {};
+  Consumer<String> onRename = _ -> {};
   boolean refusesToDelete;
   private final World world;
   private final String host;
@@ -53,6 +54,11 @@ public final class SimDisk {
   /** Is given the path of each read, in the task that makes it. */
   public void onRead(Consumer<String> listener) {
     onRead = listener;
+  }
+
+  /** Is told the old path of each file that a process renames. */
+  public void onRename(Consumer<String> listener) {
+    onRename = listener;
   }
 
   /** What is sure to survive a power loss, at the time of each call. It ignores every change. */
