@@ -296,7 +296,17 @@ final class LastCopyTest {
   @ParameterizedTest
   @CsvSource({"true, false", "true, true", "false, false", "false, true"})
   void aLossAmidAGrowthIsNamedWhole(boolean trimmed, boolean returnsEmpty) {
-    growWithoutCopies(trimmed);
+    loseTheFounderAmidAGrowth(1, trimmed, returnsEmpty);
+  }
+
+  /** With this seed the status is clean, so the audit counts copies again, before the next trim. */
+  @Test
+  void itsWritesNeedNoCopyOnceItIsAccepted() {
+    loseTheFounderAmidAGrowth(4, false, true);
+  }
+
+  private void loseTheFounderAmidAGrowth(long seed, boolean trimmed, boolean returnsEmpty) {
+    growWithoutCopies(seed, trimmed);
     stop(first);
     first.host().disk().wipe();
     scene.world.runFor(SECONDS);
@@ -312,7 +322,7 @@ final class LastCopyTest {
 
   @Test
   void aNodeThatDiesAsALossIsAcceptedHoldsUpNoRepair() {
-    growWithoutCopies(true);
+    growWithoutCopies(1, true);
     for (int i = 0; i < DATASETS; i++) {
       String dataset = "d" + i;
       Rows rows = scene.rig.history().dataset(dataset).newBatch(scene.newReadings(1)).rows();
@@ -334,8 +344,9 @@ final class LastCopyTest {
     }
   }
 
-  private void growWithoutCopies(boolean trimmed) {
-    scene = new Scene(1, Scene.oneTile().with("checkpointNanos", (trimmed ? 1 : 600) * SECONDS), 1);
+  private void growWithoutCopies(long seed, boolean trimmed) {
+    scene =
+        new Scene(seed, Scene.oneTile().with("checkpointNanos", (trimmed ? 1 : 600) * SECONDS), 1);
     first = scene.nodes().getFirst();
     for (int i = 0; i < DATASETS; i++) {
       var batch = scene.rig.history().dataset("d" + i).newBatch(scene.newReadings(3));

@@ -3,7 +3,9 @@ package io.gridfold.sim.audit;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.ChunkRef;
+import io.gridfold.ledger.ChunkRun;
 import io.gridfold.ledger.CutLog;
+import io.gridfold.ledger.Gaps;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
@@ -52,14 +54,31 @@ record CopyCount(
             .map(where -> "cut " + cut + " of " + tile + where);
   }
 
-  /** What is wrong if the chunk is in the buffer, and has too few copies. */
+  /** What is wrong if the chunk is in the buffer, has too few copies, and is not given up. */
   Optional<String> shortage(ChunkKey key, int copies) {
     CutLog.Progress progress = ledger.cuts().progress(key.stream());
     StreamInfo stream = ledger.map().stream(key.stream());
     return stream == null || key.index() < progress.trimmed() || key.index() >= progress.length()
         ? Optional.empty()
         : shortage(stream.replicas(), holder -> holder.hasChunk(key), copies)
+            .filter(_ -> !isGivenUp(key))
             .map(where -> key + " of " + stream + where);
+  }
+
+  /** Whether an operator has accepted its loss, for each tile that it has rows of. */
+  private boolean isGivenUp(ChunkKey key) {
+    Gaps gaps = ledger.map().gaps();
+    for (CutLog.Cut cut : ledger.cuts().after(0)) {
+      for (ChunkRef chunk : cut.chunks()) {
+        if (chunk.key().equals(key)) {
+          return gaps.accepted().stream().anyMatch(one -> ChunkRun.anyHas(one.chunks(), key))
+              && ledger.map().tiles().stream()
+                  .filter(tile -> chunk.tiles().contains(tile.id()))
+                  .allMatch(tile -> gaps.forgoes(tile.id(), cut.number(), key));
+        }
+      }
+    }
+    return false;
   }
 
   /** What is wrong with the first tile or chunk that has too few copies. */
