@@ -26,7 +26,23 @@ On three simulated nodes, with a write every 50 ms to each of two datasets:
 | 0.5 s | 1, 2 | 11 ms, 509 ms |
 | 1.5 s | 1, none of 10 ran | 12 ms, 1,021 ms |
 
-Closing only that dataset, at its gateways and for longer, would mend the stall and the slow client, and was not built. It would still give every first request under a feed 409, which programs for 0.5.0 need not expect.
-So it could serve only requests with `Gridfold-Meant-At`. A plain one, as in the test, cannot be told from one that 0.5.0 promises to run.
+**Closing only that dataset** was built next, in about 20 lines, and not kept. A command with `Gridfold-Meant-At` expired whenever its dataset had been written since its cut.
+The leader then told every gateway to hold that dataset's writes until the next command on it, for 3 s at most. That must be less than the 3.5 s in which a write is answered.
+A frozen lone node then refused the old deletion, and `AdminCommandsTest` passed. With the same feed, a deletion and a shorter retention gave about the same:
+
+| from fetching the admin cut to the request | requests needed, before and with it | slowest write to that dataset | to the other |
+| --- | --- | --- | --- |
+| 0.1 s | 1, 2 | 22 ms, 74 ms | 12 ms, 12 ms |
+| 0.5 s | 1, 2 | 41 ms, 491 ms | 12 ms, 12 ms |
+| 1.5 s | 1, 3 | 42 ms, 2,989 ms | 12 ms, 12 ms |
+| 4 s | 1, none of 10 ran | 42 ms, 3,002 ms | 12 ms, 22 ms |
+| 0.1 s, and the client does not send again | 1, it never runs | 22 ms, 2,970 ms | 12 ms, 12 ms |
+
+In the last case with 400,000 readings a second, 24 writes of 20,000 readings were refused, where none had been. So a command that is given up, or comes by a slow link, would stop a sound cluster's feed.
+
+It also leaves `FrozenLeaderTest` failing, whose request is plain. Holding plain requests to the same rule refuses that one, and fails `aPlainDeletionRunsAtOnceUnderAFeedAndAtLeisureBesideOne`.
+No rule can pass both: with and without the frozen minute, a lone node gets the same requests at the same times by its clocks, and runs the deletion at the same cut. And programs for 0.5.0 need not expect a 409 when no other command has run.
+
+**Not built:** a deletion that drops only the rows up to its named cut. It would need no clock and hold up no write, but could serve only requests whose cut was fetched for them. Each tile would have to drop rows by their cut, which is a change of the store.
 
 **Test.** `AdminCommandsTest.whatLayAtAPausedNodeDropsNoLaterReadings` and the two after it. `soDoesADeletionJustAfterAStall` asserted the old limit, and now sends the header. `aPlainDeletionThatAProxyHeldDropsNoLaterReadings` was expected to fail, and passes. Both forms of the script hold.
