@@ -288,9 +288,9 @@ final class StatusBuilder {
             heartbeats.last(node) instanceof Heartbeat beat
                 && !beat.ready()
                 && beat.holdings().mergeLagNanos() > FAR_BEHIND_SECONDS * Tuning.SECONDS,
-        "These nodes are still catching up after more than "
+        "These nodes are still catching up, and are more than "
             + FAR_BEHIND_SECONDS
-            + " s: %s. They may have missed much, or their cores, disks or network may be slow.");
+            + " s behind: %s. They may have missed much, or their cores, disks or network may be slow.");
   }
 
   private List<String> checking() {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param writer the leader's process
  * @param after the newest entry that the leader knew. That is the one before this, unless an
  *     earlier proposal was still on its way. Null in entries of releases before 0.5.0
- * @param atMillis by the leader's clock. It serves only to tell an operator when lost writes came
+ * @param atMillis by the leader's clock. It serves only to tell when lost writes came, and how far
+ *     a returning replica is behind
  */
 public record Entry(
     @JsonProperty("leader") NodeId leader,

@@ -64,6 +64,10 @@ final class Follower {
   private record Result(List<Applied> applied, @Nullable DamagedFileException damage) {}
 
   final long joinedAtCut;
+
+  /** The time that the buffer's newest cut bore then, or 0. */
+  private final long joinedAtMillis;
+
   final TileStore store;
   final Backlog backlog = new Backlog();
   final Consumer<DamagedFileException> onDamage;
@@ -119,6 +123,8 @@ final class Follower {
     this.onDamage = onDamage;
     mergeLag = new MergeLag(host.lagTimer());
     joinedAtCut = context.view().cut();
+    List<CutLog.Cut> buffered = context.cuts().after(0);
+    joinedAtMillis = buffered.isEmpty() ? 0 : buffered.getLast().atMillis();
     gaps = context.map().gaps();
     foldAskedAtNanos = context.nowNanos();
     dirtySinceNanos = context.nowNanos();
@@ -263,7 +269,20 @@ final class Follower {
   }
 
   long mergeLagNanos() {
-    return Math.max(behindNanos(), mergeLag.nanos(context.nowNanos()));
+    return Math.max(missedNanos() + behindNanos(), mergeLag.nanos(context.nowNanos()));
+  }
+
+  /**
+   * How far the oldest cut that is not applied was behind the buffer when this began. Both times
+   * are the leaders', and the cuts of releases before 0.5.0 have none.
+   */
+  private long missedNanos() {
+    if (hasReached(joinedAtCut)) {
+      return 0;
+    }
+    List<CutLog.Cut> left = context.cuts().after(firstUnappliedCut() - 1);
+    long atMillis = left.isEmpty() ? 0 : left.getFirst().atMillis();
+    return atMillis == 0 ? 0 : Math.max(0, joinedAtMillis - atMillis) * Tuning.MILLIS;
   }
 
   /** The size of the slices that are being added, which the store does not count yet. */
