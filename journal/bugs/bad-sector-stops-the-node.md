@@ -13,7 +13,7 @@ and now counts as a damaged record of the owner.
 
 The first mend read the log as `recover` does, with filler for the page. An independent test showed that this **lost readings**: on a lone node, filler in the last page passed for a torn tail
 if `ledger/reach` could not be read either, and the shorter log was then written back. One passing error on all three members shortened all their logs too. It was undone.
-An error that lasts through two starts, on two members, on disks that take writes meanwhile, still counts as two lost disks.
+An error that lasts through two starts, on two members, on disks that take writes meanwhile, still counts as two lost disks. A wait within one start has [since replaced the exit](start-exits-over-unreadable-log.md).
 
 An independent test of the core then found that the rule of two starts also stopped a running node outside the ledger, when its scrubber wrote such a log again.
 That node knows that it is no member, so its log now counts as lost at once.

@@ -14,8 +14,7 @@ The guarantee was narrowed for a time, which is no fix. It has the words of 0.5.
 | a node exits over | what staying up needs |
 | --- | --- |
 | a disk's error in opening or writing | Every writer would have to undo its half-made step, as it does for a full disk. On a disk that stays broken, the node would run but store nothing |
-| a bad sector in `ledger/log`, once | Reading it again within the process. But the start would already have taken the folder for empty, which turns off the guards against trials, and an error of a second on all members would cost all their logs |
-| a folder of another fork, once | A second start within the process, since Raft and the view have read that fork |
+| a folder of another fork, once | A second start within the process, since Raft and the view have read that fork. Unlike [an unreadable log](start-exits-over-unreadable-log.md), it shows only once the peers answer. No role can be stopped by then: its timers and disk jobs would go on beside the new one's, and the peers know the process by the fork that it greeted them with |
 | files that are ahead of the ledger, until it is emptied | Setting them aside. But they look just like the last sign that the ledger has lost acknowledged writes |
 
 **Cost.** None.

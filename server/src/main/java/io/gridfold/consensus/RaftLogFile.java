@@ -93,17 +93,26 @@ final class RaftLogFile {
     return damage;
   }
 
+  /** The damage, if it is that the file could not be read. */
+  @Nullable DamagedFileException readError() {
+    return readError;
+  }
+
   /**
-   * Throws the error that {@link #read} met, unless the last start met one too. An error that
-   * passes may hit every member at once, so one start gives no log up.
+   * Throws the error that {@link #read} met, unless an earlier one is marked. An error that passes
+   * may hit every member at once, so one read gives no log up.
    */
   void stopAtFirstReadError() {
     if (readError == null) {
       forgetReadErrors();
     } else if (!disk.list(FOLDER).contains(UNREADABLE)) {
-      AtomicFile.write(disk, FOLDER + "/" + UNREADABLE, new byte[0]);
+      markUnreadable(disk);
       throw readError;
     }
+  }
+
+  static void markUnreadable(Disk disk) {
+    AtomicFile.write(disk, FOLDER + "/" + UNREADABLE, new byte[0]);
   }
 
   private void forgetReadErrors() {

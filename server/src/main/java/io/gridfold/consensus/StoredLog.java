@@ -1,7 +1,9 @@
 package io.gridfold.consensus;
 
 import io.gridfold.env.AtomicFile;
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
+import io.gridfold.env.DiskFullException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -14,9 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param commands those after it; the last few may never have been committed
  * @param damaged whether entries that once followed them are lost
  * @param group the newest members that it knew to be committed
+ * @param readError why it could not be read, if so
  */
 public record StoredLog(
-    byte @Nullable [] snapshot, List<byte[]> commands, boolean damaged, Group group) {
+    byte @Nullable [] snapshot,
+    List<byte[]> commands,
+    boolean damaged,
+    Group group,
+    @Nullable DamagedFileException readError) {
   /** A file that the log is written over once the disk is full. */
   public static final String ROOM = RaftLogFile.FOLDER + "/" + RaftLogFile.LOG + AtomicFile.ROOM;
 
@@ -36,6 +43,16 @@ public record StoredLog(
         log.file().damage() != null
             || log.file().readReach() > log.lastIndex()
             || log.isEndInDoubt(),
-        log.standing().known());
+        log.standing().known(),
+        log.file().readError());
+  }
+
+  /** Lets the log count as lost if its next read fails too. Blocks on the disk. */
+  public static void markUnreadable(Disk disk) {
+    try {
+      RaftLogFile.markUnreadable(disk);
+    } catch (DiskFullException _) {
+      // The member then waits for room, and marks it itself.
+    }
   }
 }

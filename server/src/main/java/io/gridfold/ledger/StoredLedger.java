@@ -16,7 +16,10 @@ public final class StoredLedger {
 
   /** Blocks on the disk, and does not change it. */
   public StoredLedger(Disk disk) {
-    StoredLog log = StoredLog.read(disk);
+    this(StoredLog.read(disk));
+  }
+
+  public StoredLedger(StoredLog log) {
     damaged = log.damaged();
     group = log.group();
     state =

@@ -2,7 +2,9 @@ package io.gridfold.node;
 
 import io.gridfold.api.Service;
 import io.gridfold.consensus.ConsensusMessage;
+import io.gridfold.consensus.StoredLog;
 import io.gridfold.control.ControlMessage;
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Env;
 import io.gridfold.env.Message;
 import io.gridfold.env.Tuning;
@@ -26,12 +28,22 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node, with every role. It reaches the world only through its {@link Env}. Any thread may call
  * it.
  */
 public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /**
+   * How long a start waits for a log that it cannot read, before that counts as lost. An error that
+   * passes may hit every member at once.
+   */
+  private static final int REREAD_SECONDS = 10;
+
   private record Recalled(Admission.Remembered remembered, Stamps stamps) {}
 
   private final Env env;
@@ -86,11 +98,19 @@ public final class Node {
 
   /** The watcher is shown the ledger at each advance, on the main loop. */
   public void start(Consumer<LedgerView> watcher) {
+    start(watcher, 0);
+  }
+
+  private void start(Consumer<LedgerView> watcher, int failedReads) {
     env.loop()
-        .offload(
+        .<@Nullable Recalled>offload(
             env.io(),
-            this::remember,
+            () -> readLog(failedReads) instanceof StoredLog log ? remember(log) : null,
             recalled -> {
+              if (recalled == null) {
+                env.loop().schedule(Tuning.SECONDS, () -> start(watcher, failedReads + 1));
+                return;
+              }
               running = maker.apply(recalled);
               running.watchLedger(watcher);
               running.start();
@@ -98,10 +118,25 @@ public final class Node {
             });
   }
 
-  /** A node must know its folder's cluster and fork before it says a word to any peer. */
-  private Recalled remember() {
+  /** Null while the log cannot be read, and the error may yet pass. */
+  private @Nullable StoredLog readLog(int failedReads) {
     SetAside.carryOutOrder(env.disk());
-    var ledger = new StoredLedger(env.disk());
+    StoredLog log = StoredLog.read(env.disk());
+    if (log.readError() instanceof DamagedFileException error) {
+      if (failedReads == 0) {
+        LOG.warn("{}; it will be read again for {} s", error.getMessage(), REREAD_SECONDS);
+      }
+      if (failedReads < REREAD_SECONDS) {
+        return null;
+      }
+      StoredLog.markUnreadable(env.disk());
+    }
+    return log;
+  }
+
+  /** A node must know its folder's cluster and fork before it says a word to any peer. */
+  private Recalled remember(StoredLog log) {
+    var ledger = new StoredLedger(log);
     var stamps = new Stamps(env.disk());
     LastStart last =
         ledger.map().node(config.self()) instanceof NodeInfo own

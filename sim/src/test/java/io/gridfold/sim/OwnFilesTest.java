@@ -30,7 +30,6 @@ final class OwnFilesTest {
   }
 
   @Test
-  @ExpectedToFail(EXITS)
   void aStartOutlivesABadSectorInItsLog() {
     node.host().crash();
     node.host().disk().makeUnreadable("ledger/log");
