@@ -31,7 +31,7 @@ Independent checks read these changes.
 
 ## Leads
 
-- `LastCopyTest.aLossAmidAGrowthIsNamedWhole` and `LittleRoomTest.aReturningNodeReplacesItsOutdatedCopy` each failed once, on a change of timing that was not kept. [The first looks like a gap in the audit](bugs/verified-copy-begins-again.md). The second was not traced.
+- `LastCopyTest.aLossAmidAGrowthIsNamedWhole` and `LittleRoomTest.aReturningNodeReplacesItsOutdatedCopy` each failed once, on a change of timing that was not kept. [The first was a fault of the simulation's audit](bugs/audit-counts-an-accepted-chunk.md). The second was not traced.
 - On crowded cores, one run of `chaos` had refusals of 5.6 to 5.8 s at a node that was cut off.
 - A write that is refused after its claim still fixes a dataset's quantity. That has since been [reproduced and narrowed](bugs/refused-write-fixes-the-quantity.md).
 - A manifest's lost copy was never written again. [That is fixed](bugs/manifest-lost-with-its-copy.md).
