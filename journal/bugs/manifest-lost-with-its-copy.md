@@ -12,6 +12,8 @@ An object with no note is read to learn its times. Its series has no tags, and i
 
 Each backup also writes again a manifest or copy that is lost or damaged, from the other. That gives those of 0.5.0 a copy.
 
+**What failed.** Such a series first had the cut -1. On real nodes, with a repository of 0.5.0, its restore then never ended its marks. It now has 0.
+
 **Not chosen.** A third copy would only have moved the limit, and does nothing for 0.5.0. Taking the tags of the earlier dataset of that name could give a reading wrong ones.
 
 **Cost.** Two tiny objects, one more listing of the readings, and a read of seven manifests and their copies for each backup.

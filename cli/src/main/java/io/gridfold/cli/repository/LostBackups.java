@@ -24,8 +24,8 @@ import java.util.stream.Stream;
  * @param sizes their objects', by key
  */
 record LostBackups(Repository repository, int newest, NavigableMap<String, Long> sizes) {
-  /** Is of no cluster's history. */
-  private static final Sighting UNKNOWN = new Sighting("unknown", Moment.EVER, 0, 0, 0);
+  /** Is of no cluster's history. A restore's marks name its cut, and take no negative one. */
+  private static final Sighting UNKNOWN = new Sighting("unknown", new Moment(0, 0), 0, 0, 0);
 
   private record Source(Sighting first, String name) {}
 

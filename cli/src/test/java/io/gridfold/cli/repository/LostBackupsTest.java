@@ -66,6 +66,8 @@ class LostBackupsTest extends BackupRig {
     cluster = new MadeUpCluster();
     backUp(0);
     assertEquals(Set.of(reading), restorable().keySet());
+    // A restore could not end the marks of a series with a lower one.
+    assertEquals(0, newest().series().getFirst().source().at().cut());
   }
 
   @Test
