@@ -148,7 +148,7 @@ public final class ImportCommand implements Callable<Integer> {
         throw new IOException(
             e.getMessage()
                 + (uploader.hasSent() && (passing || uploader.acknowledgedRows() > 0)
-                    ? "\nEarlier rows may be stored. Running the import again is safe."
+                    ? "\n" + run.earlierRowsNote()
                     : ""),
             e);
       }

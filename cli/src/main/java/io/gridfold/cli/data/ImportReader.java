@@ -13,6 +13,7 @@ import io.gridfold.reading.RowsBuilder;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,6 +52,7 @@ final class ImportReader {
   final Rows firstRows;
 
   private final BufferedInputStream in;
+  private final boolean gzipped;
   private final boolean piped;
   private final Settings settings;
 
@@ -66,6 +68,7 @@ final class ImportReader {
   ImportReader(BufferedInputStream content, boolean piped, Settings settings) throws IOException {
     this.piped = piped;
     this.settings = settings;
+    gzipped = Sources.isGzipped(content);
     byte[] head = Sources.peek(content, ExportStart.BYTES);
     exportedTags = ExportStart.tags(head);
     boolean table = settings.format == null && TableExport.starts(head);
@@ -98,6 +101,28 @@ final class ImportReader {
       // These bytes may end anywhere. A fault of the input's own is met again.
     }
     return opening[0];
+  }
+
+  /**
+   * Whether its end can show that rows which looked good are wrong. Gzip has its checksum there,
+   * and a GeoJSON collection may name its {@code crs} after its features.
+   */
+  boolean endCanVoidRows() {
+    return gzipped || format == InputFormat.GEOJSON;
+  }
+
+  /** Whether it is plain GeoJSON that opens with features which stand alone, as a feed's do. */
+  boolean opensWithLoneFeatures() throws IOException {
+    return !gzipped && Input.startsWithFeatureLine(Sources.peek(in, OPENING_BYTES));
+  }
+
+  /** Uses the input up, and fails unless it gets to an end that voids no row. */
+  void requireSoundEnd() throws IOException {
+    if (format == InputFormat.GEOJSON) {
+      read(_ -> {}, _ -> {});
+    } else {
+      in.transferTo(OutputStream.nullOutputStream());
+    }
   }
 
   /** Hands on batches of readings, and tells of each batch as it is read, with its bad rows. */

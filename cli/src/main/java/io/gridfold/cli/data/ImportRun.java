@@ -25,6 +25,9 @@ import java.util.function.LongSupplier;
 final class ImportRun {
   private static final int FILES_AT_ONCE = 4;
 
+  /** The most of one pipe's rows that wait for its end. All pipes together get a quarter. */
+  private static final long PIPE_BYTES = Runtime.getRuntime().maxMemory() / 4 / FILES_AT_ONCE;
+
   private interface Step {
     void run() throws IOException;
   }
@@ -66,6 +69,7 @@ final class ImportRun {
   private final Set<String> emptyTables = new ConcurrentSkipListSet<>();
 
   private String quantity = Quantity.UNNAMED;
+  private volatile boolean sentUnproven;
 
   ImportRun(List<Path> files, ImportReader.Settings settings, TagCheck tags) throws IOException {
     this.files = files;
@@ -161,21 +165,51 @@ final class ImportRun {
     try (var in = sources.open(file)) {
       boolean piped = Sources.isPipe(file);
       var reader = new ImportReader(in, piped, settings);
-      if (piped) {
-        tags.checkStart(file, reader);
-      }
       Consumer<Rows> send = rows -> sink.accept(rows, reader.stored);
-      reader.read(
+      Consumer<Parsed> listener =
           batch -> {
             tally.add(reader.format, batch);
             tags.checkJoined(reader);
             requireOneQuantity(batch.quantity());
-            if (piped) {
-              tags.seePiped(batch);
-            }
-          },
-          piped ? rows -> tags.sendPiped(rows, send) : send);
+          };
+      if (piped) {
+        tags.checkStart(file, reader);
+        readPipe(reader, listener.andThen(tags::seePiped), rows -> tags.sendPiped(rows, send));
+        return;
+      }
+      if (reader.endCanVoidRows()) {
+        try (var again = new Sources(List.of(file)).open(file)) {
+          new ImportReader(again, false, settings).requireSoundEnd();
+        }
+      }
+      reader.read(listener, send);
     }
+  }
+
+  private void readPipe(ImportReader reader, Consumer<Parsed> listener, Consumer<Rows> send)
+      throws IOException {
+    if (!reader.endCanVoidRows()) {
+      reader.read(listener, send);
+      return;
+    }
+    var unproven = new UnprovenRows(reader.opensWithLoneFeatures() ? 0 : PIPE_BYTES, send);
+    try {
+      reader.read(listener, unproven);
+    } catch (BadInputException | IOException e) {
+      if (unproven.someWentOn()) {
+        sentUnproven = true;
+      }
+      throw e;
+    }
+    unproven.release();
+  }
+
+  /** What to tell a user whose import has failed after it sent some rows. */
+  String earlierRowsNote() {
+    return sentUnproven
+        ? "Earlier rows may be stored, and they are wrong if the pipe's gzip data is damaged or its"
+            + " crs is not WGS 84. Give import the file's name, and it checks that first."
+        : "Earlier rows may be stored. Running the import again is safe.";
   }
 
   private synchronized void requireOneQuantity(String next) {

@@ -56,9 +56,12 @@ final class Sources {
     InputStream raw = file.equals(STANDARD) ? System.in : new FileInputStream(file.toFile());
     var in = new BufferedInputStream(new Counted(raw), BUFFER_BYTES);
     byte[] head = peek(in, 2);
-    return head.length == 2 && head[0] == 0x1f && head[1] == (byte) 0x8b
-        ? new BufferedInputStream(new WholeGzip(in, BUFFER_BYTES), BUFFER_BYTES)
-        : in;
+    return head.length == 2 && head[0] == 0x1f && head[1] == (byte) 0x8b ? new Unzipped(in) : in;
+  }
+
+  /** Whether {@link #open} decompresses this content. */
+  static boolean isGzipped(InputStream content) {
+    return content instanceof Unzipped;
   }
 
   static String name(Path file) {
@@ -79,6 +82,12 @@ final class Sources {
     byte[] head = in.readNBytes(bytes);
     in.reset();
     return head;
+  }
+
+  private static final class Unzipped extends BufferedInputStream {
+    Unzipped(InputStream gzip) throws IOException {
+      super(new WholeGzip(gzip, BUFFER_BYTES), BUFFER_BYTES);
+    }
   }
 
   /** Only a buffered stream reads it, and that reads arrays alone. */

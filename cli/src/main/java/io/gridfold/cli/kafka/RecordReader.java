@@ -14,6 +14,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Reads one Kafka record's value: what a file may hold, or one JSON object. Immutable. */
@@ -77,10 +78,17 @@ record RecordReader(String dataset, InputOptions options) {
     } catch (BadInputException e) {
       var fault = List.of(new Parsed.BadRow(e.line(), e.reason()));
       // A fault with no line is about all rows, as a foreign coordinate system is.
-      return e.line() == 0
+      return e.line() == 0 || (format == InputFormat.GEOJSON && mayNameCrsLate(value))
           ? new Parsed(Rows.NONE, 1, fault, 0)
           : readAbove(fault, format, value, nowMillis);
     }
+  }
+
+  /** A fault hides what follows it, and a {@code crs} there would hold for the rows above. */
+  private static boolean mayNameCrsLate(byte[] geoJson) {
+    var text = new String(geoJson, StandardCharsets.ISO_8859_1);
+    int features = text.indexOf("\"features\"");
+    return features >= 0 && text.indexOf("\"crs\"", features) >= 0;
   }
 
   private Parsed readAbove(
