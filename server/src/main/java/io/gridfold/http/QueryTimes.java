@@ -27,6 +27,9 @@ final class QueryTimes {
   private static final Pattern DATE = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}");
   private static final Pattern LOST_PLUS = Pattern.compile(" (?=[0-9]{2}(:?[0-9]{2})?$)");
 
+  /** As in the end of a day that Python, Java and .NET give: 23:59:59.999999, or more nines. */
+  private static final Pattern END_OF_SECOND = Pattern.compile(":[0-9]{2}[.,]9{6}");
+
   private QueryTimes() {}
 
   /** The zone whose days a query counts. Null if it names none: days then have 24 hours. */
@@ -50,6 +53,10 @@ final class QueryTimes {
       }
     } else {
       millis = inRange(name, text, absolute(name, time, zone));
+      // Rounded down like any other time, it would cut off that second's last millisecond.
+      if (!rounded && END_OF_SECOND.matcher(time).find()) {
+        millis = Math.min(millis + 1, LAST_MILLIS);
+      }
     }
     return rounded ? roundDown(name, millis, text.substring(slash + 1), zone) : millis;
   }

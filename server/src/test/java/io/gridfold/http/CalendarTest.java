@@ -77,6 +77,24 @@ class CalendarTest {
   }
 
   @Test
+  void theEndOfADayLiesAfterItsLastMillisecond() {
+    String now = "2027-01-05T00:00:00Z";
+    assertEquals("2026-01-06T00:00:00Z", at(now, "2026-01-05T23:59:59.999999Z", null));
+    assertEquals("2026-01-05T23:00:00Z", at(now, "2026-01-05T23:59:59.999999999", BERLIN));
+    assertEquals("2026-01-05T00:00:00Z", at(now, "2026-01-05T23:59:59.999999Z/d", null));
+    assertEquals("2026-01-05T23:59:59.999Z", at(now, "2026-01-05T23:59:59.999Z", null));
+    assertEquals("9999-12-31T23:59:59.999Z", at(now, "9999-12-31T23:59:59.999999Z", null));
+  }
+
+  @Test
+  void aRangeFromTheFineTimeThatAReadingWasSentWithHoldsIt() {
+    String time = "2026-01-05T08:00:00.123456Z";
+    try (var node = hourly(time, 1)) {
+      assertEquals(List.of(1), counts(node, "from=" + time));
+    }
+  }
+
+  @Test
   void relativeTimesCountTheZonesDays() {
     String lateOnTheLongDay = "2025-10-26T22:30:00Z";
     assertEquals("2025-10-19T22:20:00Z", at(lateOnTheLongDay, "now-1w-10m", null));
