@@ -19,6 +19,7 @@ import java.time.LocalDate;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the cells of a Parquet column are spelt, which is as a CSV would have them.
@@ -69,9 +70,9 @@ record ColumnText(boolean isNumber, Function<ColumnReader, Cells> ofBatch) {
   }
 
   /** As {@link #of}, but a tag may list {@code true} and {@code false}. */
-  static ColumnText ofTag(ColumnSchema column) {
+  static ColumnText ofTag(ColumnSchema column, @Nullable LogicalType declared) {
     if (column.type() != PhysicalType.BOOLEAN) {
-      return of(column);
+      return of(column, declared);
     }
     return new ColumnText(
         false,
@@ -81,9 +82,17 @@ record ColumnText(boolean isNumber, Function<ColumnReader, Cells> ofBatch) {
         });
   }
 
-  /** Throws {@link BadInputException} for a type that no field of a reading can have. */
-  static ColumnText of(ColumnSchema column) {
-    return switch (column.logicalType()) {
+  /**
+   * Throws {@link BadInputException} for a type that no field of a reading can have.
+   *
+   * @param declared as the footer has it. Hardwood drops one that does not fit the physical type
+   */
+  static ColumnText of(ColumnSchema column, @Nullable LogicalType declared) {
+    LogicalType meant =
+        declared != null && column.logicalType() == null
+            ? misfit(column, declared)
+            : column.logicalType();
+    return switch (meant) {
       case null -> plain(column);
       case LogicalType.NullType _, LogicalType.StringType _, LogicalType.EnumType _ ->
           plain(column);
@@ -130,7 +139,19 @@ record ColumnText(boolean isNumber, Function<ColumnReader, Cells> ofBatch) {
               });
       case LogicalType.UuidType _ ->
           binary(false, (cell, out) -> out.append(new UUID(cell.getLong(), cell.getLong())));
-      default -> throw unreadable(column, column.logicalType());
+      default -> throw unreadable(column, meant);
+    };
+  }
+
+  /** How to read a column that breaks Parquet's rules, if its meaning is clear all the same. */
+  private static @Nullable LogicalType misfit(ColumnSchema column, LogicalType declared) {
+    boolean whole = column.type() == PhysicalType.INT32 || column.type() == PhysicalType.INT64;
+    return switch (declared) {
+      case LogicalType.DecimalType _ when whole || isText(column) -> declared;
+      case LogicalType.IntType _ when whole -> declared;
+      case LogicalType.StringType _, LogicalType.EnumType _ when isText(column) -> declared;
+      case LogicalType.TimestampType _ when column.type() == PhysicalType.INT96 -> null;
+      default -> throw unreadable(column, declared + " in " + column.type());
     };
   }
 

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.internal.schema.LeafAnnotation;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.ParquetReadException;
@@ -159,11 +162,19 @@ public final class ParquetInput implements AutoCloseable {
                 chunk.totalUncompressedSize() <= LONG_CELL_BYTES * (chunk.numValues() + 1));
   }
 
-  private static ColumnText spelling(TypedTable table, int number, ColumnSchema column) {
+  private ColumnText spelling(TypedTable table, int number, ColumnSchema column) {
     if (!table.needs(number, false)) {
       return ColumnText.ofUnread(column);
     }
-    return table.holdsOnlyTags(number) ? ColumnText.ofTag(column) : ColumnText.of(column);
+    LogicalType declared =
+        LeafAnnotation.effective(
+            file.getFileMetaData().schema().stream()
+                .filter(SchemaElement::isPrimitive)
+                .toList()
+                .get(column.columnIndex()));
+    return table.holdsOnlyTags(number)
+        ? ColumnText.ofTag(column, declared)
+        : ColumnText.of(column, declared);
   }
 
   /** Floats round long ids into one, and spell the sensor 17 as 17.0. */

@@ -5,6 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hardwood.InputFile;
+import dev.hardwood.internal.thrift.FileMetaDataWriter;
+import dev.hardwood.internal.thrift.ThriftCompactWriter;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.SchemaElement;
+import dev.hardwood.reader.ParquetFileReader;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
@@ -13,6 +20,8 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,6 +130,62 @@ class ParquetTest {
               + (row % 2 == 0 ? 47_500_000 : 12_300_000),
           readings.get(row));
     }
+  }
+
+  @Test
+  void aDecimalThatIsDeclaredTooWideKeepsItsPoint() throws IOException {
+    read(declaring(sample("types"), "decimal", ParquetTest::wider), "value=decimal");
+    read(declaring(sample("duckdb"), "value", ParquetTest::wider), "");
+    assertEquals(
+        List.of("'Zürich, \"1\"" + FIRST, " b" + SECOND, "'Zürich, \"1\"" + FIRST, " b" + SECOND),
+        readings);
+  }
+
+  private static LogicalType wider(LogicalType decimal) {
+    return LogicalType.decimal(38, ((LogicalType.DecimalType) decimal).scale());
+  }
+
+  @Test
+  void aTypeThatDoesNotFitItsColumnIsRefused() throws IOException {
+    Path file = declaring(sample("types"), "float", _ -> LogicalType.decimal(5, 2));
+    String message =
+        assertThrows(BadInputException.class, () -> read(file, "value=float")).getMessage();
+    assertTrue(message.contains("in FLOAT, which is not read"), message);
+    read(file, "");
+    assertEquals(2, readings.size());
+  }
+
+  /** Copies a file with another type for one column, as no writer would that checks its schema. */
+  private Path declaring(Path file, String column, UnaryOperator<LogicalType> change)
+      throws IOException {
+    FileMetaData old;
+    try (var in = ParquetFileReader.open(InputFile.of(file))) {
+      old = in.getFileMetaData();
+    }
+    var schema = new ArrayList<>(old.schema());
+    schema.replaceAll(one ->
+        one.name().equals(column)
+            ? new SchemaElement(
+                column,
+                one.type(),
+                one.typeLength(),
+                one.repetitionType(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                change.apply(one.logicalType()))
+            : one);
+    var writer = new ThriftCompactWriter();
+    FileMetaDataWriter.write(
+        writer,
+        new FileMetaData(1, schema, old.numRows(), old.rowGroups(), Map.of(), "", List.of()));
+    byte[] footer = writer.toByteArray();
+    byte[] bytes = Files.readAllBytes(file);
+    var copy = ByteBuffer.allocate(bytes.length + footer.length + 8).order(ByteOrder.LITTLE_ENDIAN);
+    copy.put(bytes).put(footer).putInt(footer.length).put(bytes, 0, 4);
+    return Files.write(dir.resolve(file.getFileName()), copy.array());
   }
 
   @Test
