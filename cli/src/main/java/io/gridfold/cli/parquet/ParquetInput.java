@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.internal.schema.LeafAnnotation;
+import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
@@ -19,6 +20,7 @@ import io.gridfold.input.BadInputException;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
 import io.gridfold.input.TypedTable;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.logging.Logger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -37,6 +40,13 @@ public final class ParquetInput implements AutoCloseable {
   /** With its share of the pages' headers. */
   private static final long LONG_CELL_BYTES = 1_024;
 
+  /** It warns of each column's empty notes in a file of fastparquet, though no note is read. */
+  private static final Logger FOOTERS = Logger.getLogger(ThriftCompactReader.class.getName());
+
+  static {
+    FOOTERS.setFilter(line -> !line.getMessage().contains("ColumnMetaData.key_value_metadata"));
+  }
+
   private record Column(int number, ColumnSchema schema, ColumnText text) {
     String name() {
       return schema.fieldPath().toString();
@@ -44,12 +54,14 @@ public final class ParquetInput implements AutoCloseable {
   }
 
   private final HardwoodContext context = HardwoodContext.create();
+  private final InputFile source;
   private final ParquetFileReader file;
 
   /** Reads the footer, and so fails for a file that is cut short or encrypted. */
   public ParquetInput(Path path) throws IOException {
+    source = InputFile.of(path);
     try {
-      file = ParquetFileReader.open(InputFile.of(path), context);
+      file = ParquetFileReader.open(source, context);
     } catch (ParquetReadException | UnsupportedOperationException e) {
       context.close();
       throw unreadable(e);
@@ -104,9 +116,8 @@ public final class ParquetInput implements AutoCloseable {
   /** The names of its structs and lists, which hold no one cell for a row. */
   public List<String> groups() {
     return file.getFileSchema().getColumns().stream()
-        .map(ColumnSchema::fieldPath)
-        .filter(path -> path.elements().size() > 1)
-        .map(path -> path.topLevelName())
+        .filter(one -> one.fieldPath().elements().size() > 1 || one.maxRepetitionLevel() > 0)
+        .map(one -> one.fieldPath().topLevelName())
         .distinct()
         .toList();
   }
@@ -132,23 +143,50 @@ public final class ParquetInput implements AutoCloseable {
         .filter(one -> table.holdsSensor(one.number))
         .forEach(ParquetInput::requireExact);
     try {
-      // A name may be empty or repeated, so each is asked for by its place. The file closes them.
-      var cursors = new ArrayList<ColumnCursor>();
-      for (Column column : needed) {
-        ColumnReader reader =
-            file.buildColumnReader(column.schema.columnIndex()).batchSize(batchRows).build();
-        cursors.add(new ColumnCursor(column.number, reader, column.text));
-      }
-      for (long left = rows(); left > 0; left--) {
-        for (ColumnCursor cursor : cursors) {
-          cursor.copyNext(table);
+      if (UnpaddedCopy.isNeededFor(file.getFileMetaData())) {
+        try (ParquetFileReader copy = unpadded(needed)) {
+          copyRows(copy, needed, batchRows, table);
         }
-        table.endRow();
+      } else {
+        copyRows(file, needed, batchRows, table);
       }
     } catch (ParquetReadException | UnsupportedOperationException e) {
       throw unreadable(e);
     }
     table.end();
+  }
+
+  private void copyRows(ParquetFileReader from, List<Column> needed, int batchRows, TypedTable table)
+      throws IOException {
+    // A name may be empty or repeated, so each is asked for by its place. The file closes them.
+    var cursors = new ArrayList<ColumnCursor>();
+    for (Column column : needed) {
+      ColumnReader reader =
+          from.buildColumnReader(column.schema.columnIndex()).batchSize(batchRows).build();
+      cursors.add(new ColumnCursor(column.number, reader, column.text));
+    }
+    for (long left = rows(); left > 0; left--) {
+      for (ColumnCursor cursor : cursors) {
+        cursor.copyNext(table);
+      }
+      table.endRow();
+    }
+  }
+
+  /** The copy has no name once it is open, so its room is free again however the command ends. */
+  private ParquetFileReader unpadded(List<Column> needed) throws IOException {
+    Path copy = Files.createTempFile("gridfold-", ".parquet");
+    try {
+      try (var out = new BufferedOutputStream(Files.newOutputStream(copy))) {
+        new UnpaddedCopy(source, context, out)
+            .write(file.getFileMetaData(), needed.stream().map(Column::schema).toList());
+      } catch (IOException e) {
+        throw new IOException("cannot copy its columns to " + copy + ": " + e.getMessage(), e);
+      }
+      return ParquetFileReader.open(InputFile.of(copy), context);
+    } finally {
+      Files.delete(copy);
+    }
   }
 
   /**

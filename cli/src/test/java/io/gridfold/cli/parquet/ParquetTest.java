@@ -10,6 +10,7 @@ import dev.hardwood.internal.thrift.FileMetaDataWriter;
 import dev.hardwood.internal.thrift.ThriftCompactWriter;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ParquetFileReader;
 import io.gridfold.input.BadInputException;
@@ -155,8 +156,34 @@ class ParquetTest {
     assertEquals(2, readings.size());
   }
 
-  /** Copies a file with another type for one column, as no writer would that checks its schema. */
+  @Test
+  void aRepeatedColumnIsAList() throws IOException {
+    Path file = declaring(sample("types"), "flag", RepetitionType.REPEATED, same -> same);
+    try (var table = new ParquetInput(file)) {
+      assertEquals(List.of("nested", "list", "flag"), table.groups());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snappy", "plain", "second"})
+  void theZerosAfterFastparquetsValuesAreNoDamage(String pages) throws IOException {
+    read(sample("fastparquet-" + pages), "on_error=skip", Tags.parse("class:true|false"));
+    assertEquals(15, readings.size());
+    for (int row = 0; row < 14; row++) {
+      assertEquals(row % 2 == 0 ? "'Zürich, \"1\"" + FIRST : " b" + SECOND, readings.get(row));
+    }
+    assertEquals("'Zürich, \"1\"" + FIRST.replace("1234000", "0"), readings.getLast());
+    assertEquals(List.of(16L), badRows.stream().map(Parsed.BadRow::line).toList());
+  }
+
   private Path declaring(Path file, String column, UnaryOperator<LogicalType> change)
+      throws IOException {
+    return declaring(file, column, RepetitionType.OPTIONAL, change);
+  }
+
+  /** Copies a file with another type for one column, as no writer would that checks its schema. */
+  private Path declaring(
+      Path file, String column, RepetitionType repetition, UnaryOperator<LogicalType> change)
       throws IOException {
     FileMetaData old;
     try (var in = ParquetFileReader.open(InputFile.of(file))) {
@@ -169,7 +196,7 @@ class ParquetTest {
                 column,
                 one.type(),
                 one.typeLength(),
-                one.repetitionType(),
+                repetition,
                 null,
                 null,
                 null,
@@ -286,6 +313,10 @@ class ParquetTest {
   }
 
   private void read(Path file, String options) throws IOException {
+    read(file, options, Tags.NONE);
+  }
+
+  private void read(Path file, String options, Tags tags) throws IOException {
     var parameters = new HashMap<String, String>();
     for (String option : options.isEmpty() ? new String[0] : options.split(" ", -1)) {
       parameters.put(option.split("=", 2)[0], option.split("=", 2)[1]);
@@ -293,7 +324,7 @@ class ParquetTest {
     assertTrue(ParquetInput.isIn(file));
     try (var table = new ParquetInput(file)) {
       table.read(
-          InputOptions.of(parameters),
+          InputOptions.of(parameters, tags),
           () -> StoredReadings.CLOCK_MILLIS,
           1_000,
           batch -> {
