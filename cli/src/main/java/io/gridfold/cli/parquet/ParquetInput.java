@@ -156,7 +156,8 @@ public final class ParquetInput implements AutoCloseable {
     table.end();
   }
 
-  private void copyRows(ParquetFileReader from, List<Column> needed, int batchRows, TypedTable table)
+  private void copyRows(
+      ParquetFileReader from, List<Column> needed, int batchRows, TypedTable table)
       throws IOException {
     // A name may be empty or repeated, so each is asked for by its place. The file closes them.
     var cursors = new ArrayList<ColumnCursor>();

@@ -187,14 +187,25 @@ final class UnpaddedCopy {
     int size = unpaddedSize(column, header.encoding(), rows - nulls, page, valuesAt);
     var thrift = new ThriftCompactWriter();
     PageHeaderWriter.writeDataPageV2(
-        thrift, rows, nulls, rows, size, size, crc(page, size), header.encoding(), valuesAt, 0, false);
+        thrift,
+        rows,
+        nulls,
+        rows,
+        size,
+        size,
+        crc(page, size),
+        header.encoding(),
+        valuesAt,
+        0,
+        false);
     putPage(thrift, page, size);
   }
 
   private byte[] plain(CompressionCodec codec, ByteBuffer stored, int size) {
     CodecExpansion.requireWithinExpansion("a page's size", codec, stored.remaining(), size);
     Decompressor decompressor = context.decompressorFactory().getDecompressor(codec);
-    return context.decode(buffers -> decompressor.decompress(stored, size, new byte[size], buffers));
+    return context.decode(
+        buffers -> decompressor.decompress(stored, size, new byte[size], buffers));
   }
 
   /** A page stays whole unless only zeros follow its values, so that damage is still noticed. */

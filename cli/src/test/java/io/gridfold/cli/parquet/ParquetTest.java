@@ -167,7 +167,7 @@ class ParquetTest {
   @ParameterizedTest
   @ValueSource(strings = {"snappy", "plain", "second"})
   void theZerosAfterFastparquetsValuesAreNoDamage(String pages) throws IOException {
-    read(sample("fastparquet-" + pages), "on_error=skip", Tags.parse("class:true|false"));
+    read(sample("fastparquet-" + pages), "on_error=skip", Tags.parse("class:true,class:false"));
     assertEquals(15, readings.size());
     for (int row = 0; row < 14; row++) {
       assertEquals(row % 2 == 0 ? "'Zürich, \"1\"" + FIRST : " b" + SECOND, readings.get(row));
