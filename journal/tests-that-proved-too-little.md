@@ -24,6 +24,10 @@ The 41 that need `SimulationTest` were all caught on 238934aa, and so were the t
 
 Three bugs were added, and are caught: `doubt-a-checkpoint-that-is-newer-than-its-note`, `a-deaf-leader-keeps-the-lead` and `a-new-tile-waits-behind-copies`.
 
+**On 07ccea4e, 306 of the 308 were run again, and 305 were caught.** The two that need `SyncsIT` were left out.
+`trim-on-one-machine` escaped, since a hurried trim had come to wait for the third replica anyway. In a new case of `HeartbeatTrustTest` that replica has lost its copy, and the bug is caught.
+So is a further one, `an-earlier-releases-folder-erases-the-served-log`.
+
 ## Tests that changed
 
 | test | what was loose | now | run |
@@ -71,7 +75,7 @@ Three open bugs got tests of their own: [a copy's pace](bugs/copy-exceeds-its-pa
 | test | why |
 | --- | --- |
 | `known-issues/run` | It already fails when a fixed bug's script makes no trial |
-| three outside scripts that make no trial | `DeafLeaderTest` and `NewTilesTest` cover two of their bugs, as the new planted bugs show. The map's test above covers the third, by reading |
+| three outside scripts that make no trial | `DeafLeaderTest` and `NewTilesTest` cover two of their bugs, as the new planted bugs show. The map's test above covers the third: it fails if the chart asks for its past only once |
 | `NewLayersTest` | Its old window is back as [a known issue](bugs/small-nodes-dip-while-cuts-are-slow.md). The wider one failed on 1 other seed of 6, so a change of timing may fail it |
 | `DistantMachineTest` | It passed on 6 other seeds |
 | [the race in `Link.prefer`](bugs/a-link-named-a-process-that-it-had-left.md) | No test forces it yet. A connection must open between a call and the task that it queues |

@@ -14,6 +14,7 @@ The third pass may take half as long as the longer of the first two, the fourth 
 
 **What is left.** The pace still gives way where late rows in live requests would keep the passes from halving. That is a choice: the [other ways](../closing-a-tile-to-copy-it.md#late-rows-inside-live-requests) refuse a live feed, or leave the tile on two copies.
 A trim can still pass a replica between the renaming of its files and its first checkpoint, as it can any replica that is behind a half-full buffer. That moment does not grow with the tile.
+Both are known issues: [the pace](copy-exceeds-its-pace.md) and [the renaming](installed-copy-begins-again.md).
 
 **A find on the way.** The new timing failed `ClosedTilesTest.noTileWaitsLongerThanOneRoundForItsNextTurn`: a flipped bit was found after 5.74 s, with rounds of 5 s.
 A round was paced to take all of its time, so any shift of a tile's turn, as when another is repaired, made it late. It now leaves 4% to spare, and so reads that much faster. That is slack, and no bound.
