@@ -154,7 +154,8 @@ public final class BackupRun {
             consent.keep(all, state, lineage.restores),
             state,
             lineage.restores,
-            objectsOf(fetchesAll ? parts : again));
+            objectsOf(fetchesAll ? parts : again),
+            fetchesAll);
     if (order.full) {
       kept = mending.withoutDamaged(kept, operator);
     }

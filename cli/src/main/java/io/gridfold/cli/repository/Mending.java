@@ -49,16 +49,20 @@ record Mending(Map<String, DamagedObjectException> damage, Consumer<String> note
    * Takes out the damaged objects whose readings have all been fetched again.
    *
    * @param fetched objects with all that the cluster holds of their hours, by their datasets' ids
+   * @param isFull whether those have the new readings too. No count then shows that none is
+   *     missing, so an object that may be sound stays
    */
   List<Series> withoutReplaced(
       List<Series> all,
       ClusterState state,
       Restores restores,
-      Map<Integer, List<HourObject>> fetched) {
+      Map<Integer, List<HourObject>> fetched,
+      boolean isFull) {
     return without(
         all,
         (series, object) ->
             holderOf(object, series, state, restores)
+                .filter(_ -> !(isFull && damageOf(object).mayPass()))
                 .filter(holder ->
                     isReplaced(
                         object,

@@ -381,6 +381,26 @@ class ArchiveTest extends BackupRig {
   }
 
   @Test
+  void norDoItsNewerReadingsInAFullBackupAfterALossThatNoLedgerDated() throws IOException {
+    old = cluster.write("speed", 1);
+    backUp(400);
+    String unreadable = store.keys(".rows").getFirst();
+    cluster.loseUnderAnEarlierRelease(old);
+    recent = cluster.write("speed", 1);
+    store.fault =
+        (verb, key) -> {
+          if (verb.equals("read") && key.equals(unreadable)) {
+            throw new IOException("Permission denied");
+          }
+        };
+    assertThrows(IllegalStateException.class, () -> backUp(400, true));
+    assertEquals(1, questions);
+    store.fault = MemoryStore.Fault.NONE;
+    backUp(400);
+    assertEquals(Set.of(old, recent), restorable().keySet());
+  }
+
+  @Test
   void aRestoreOfSomeTimesChoosesNoTagsThatTheWholeOneLeftOut() throws IOException {
     int days = 30;
     for (String tags : List.of("heading", "bearing", "")) {

@@ -155,6 +155,11 @@ final class MadeUpCluster {
     data.lostAt = cut;
   }
 
+  /** Before 0.5.1 the ledger did not note when a loss was accepted. */
+  void loseUnderAnEarlierRelease(Reading reading) {
+    change(reading.dataset).readings.remove(reading);
+  }
+
   void delete(String name) {
     cut++;
     datasets.remove(name);

@@ -23,6 +23,16 @@ class OpenBackupBugsTest extends BackupRig {
         false, restorable().keySet().stream().anyMatch(one -> one.dataset().equals("speed")));
   }
 
+  @Test
+  void newerReadingsDoNotPassForThoseOfAMissingObject() throws IOException {
+    var lost = cluster.write("speed", 1);
+    backUp(400);
+    cluster.loseUnderAnEarlierRelease(lost);
+    cluster.write("speed", 1);
+    store.objects.remove(store.keys(".rows").getFirst());
+    expectToDiffer(false, backUp(400, false));
+  }
+
   private static void expectToDiffer(Object promised, Object found) {
     var broken =
         assertThrows(
