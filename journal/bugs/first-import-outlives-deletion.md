@@ -7,7 +7,8 @@
 **Cause.** It never learnt the id of a dataset that was missing at its start.
 
 **Fix.** `ImportSender` sends the first batch alone, asks for the id, and names it in all later batches.
+The dataset may be deleted and made again before that question. So the reply's `Gridfold-Dataset-Since` gives the cut that made it, and the import stops if that is after its batch's cut.
 
-**Cost.** One more question, and one batch with no other in flight. A dataset that is deleted and made again by someone else between that batch and the question is not noticed.
+**Cost.** One more question, and one batch with no other in flight. One more header, which a node of 0.5.0 does not send.
 
-**Test.** `KeptTagsIT.norOneThatItMadeItself`, seen to fail without the fix. The case that first showed the bug now passes.
+**Tests.** `KeptTagsIT.norOneThatItMadeItself` and `norDoesItTakeALaterDatasetForTheOneThatItMade`, seen to fail without the fix. The case that first showed the bug now passes.

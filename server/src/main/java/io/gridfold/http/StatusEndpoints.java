@@ -78,6 +78,8 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
           }
           if (catalog.ids().get(dataset) instanceof Integer id) {
             exchange.replyHeaders.set("Gridfold-Dataset", id);
+            exchange.replyHeaders.set(
+                "Gridfold-Dataset-Since", catalog.births().getOrDefault(dataset, 0L));
           }
           exchange.replyJson(Json.MAPPER.writeValueAsBytes(TagsJson.write(tags)));
         });

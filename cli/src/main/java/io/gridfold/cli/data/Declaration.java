@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * Which dataset has a name at one cut, and its tags. Any token for that dataset may ask.
  *
  * @param id null if there is no such dataset, or its node is from before 0.5.1
+ * @param sinceCut the cut that made it, or 0 if that is not known
  */
-public record Declaration(boolean exists, @Nullable String id, Tags tags) {
-  public static final Declaration MISSING = new Declaration(false, null, Tags.NONE);
+public record Declaration(boolean exists, @Nullable String id, long sinceCut, Tags tags) {
+  public static final Declaration MISSING = new Declaration(false, null, 0, Tags.NONE);
 
   private static final int NOT_FOUND = 404;
 
@@ -23,7 +24,8 @@ public record Declaration(boolean exists, @Nullable String id, Tags tags) {
     try {
       Gridfold.Reply reply = client.get(path);
       String id = reply.headers().firstValue("Gridfold-Dataset").orElse(null);
-      return new Declaration(true, id, TagsJson.read(reply.body()));
+      long sinceCut = reply.headers().firstValueAsLong("Gridfold-Dataset-Since").orElse(0);
+      return new Declaration(true, id, sinceCut, TagsJson.read(reply.body()));
     } catch (GridfoldException e) {
       if (e.status() != NOT_FOUND) {
         throw e;

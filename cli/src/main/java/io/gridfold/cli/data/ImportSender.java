@@ -30,11 +30,12 @@ final class ImportSender {
         // It goes alone, so that all later batches can name the dataset that it makes.
         uploader.send(dataset, tags, rows, known.addTo(type));
         uploader.await();
-        target.refreshOnceMade();
+        target.refreshOnceMadeBy(uploader.cut());
         return;
       }
     }
-    uploader.send(dataset, tags, rows, new Declaration(true, known.id(), tags).addTo(type));
+    uploader.send(
+        dataset, tags, rows, new Declaration(true, known.id(), known.sinceCut(), tags).addTo(type));
   }
 
   /** Asks the cluster. Fails if the dataset was deleted. */

@@ -32,7 +32,7 @@ public final class Target {
         || !now.tags().includes(before.tags())) {
       throw deleted();
     }
-    known = new Declaration(now.exists(), id, now.tags());
+    known = new Declaration(now.exists(), id, now.sinceCut(), now.tags());
     return !now.tags().equals(before.tags());
   }
 
@@ -40,6 +40,14 @@ public final class Target {
   public void refreshOnceMade() {
     refresh();
     if (!known.exists()) {
+      throw deleted();
+    }
+  }
+
+  /** The same, given that write's cut. A dataset that was made after it lacks its rows. */
+  void refreshOnceMadeBy(long cut) {
+    refreshOnceMade();
+    if (known.sinceCut() > cut) {
       throw deleted();
     }
   }

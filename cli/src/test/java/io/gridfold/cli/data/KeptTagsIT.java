@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -190,6 +191,24 @@ class KeptTagsIT {
       assertFails("was deleted", Gridfold.run(command(gate.url(), "import", "own", file), ""));
     }
     trucks.assertMissing("own");
+  }
+
+  @Test
+  void norDoesItTakeALaterDatasetForTheOneThatItMade() throws Exception {
+    var remade = new AtomicBoolean();
+    try (var gate =
+        new Gate(
+            cluster.url(0),
+            request -> {
+              if (request.endsWith("/tags") && holdsReadings("anew") && !remade.getAndSet(true)) {
+                trucks.delete("anew");
+                trucks.client().write("anew", List.of(new Reading("a", Instant.now(), 1, 2, 3)));
+              }
+              return true;
+            })) {
+      assertFails(
+          "was deleted", Gridfold.run(command(gate.url(), "import", "anew", "-"), Trucks.csv(50)));
+    }
   }
 
   private static boolean holdsReadings(String dataset) {
