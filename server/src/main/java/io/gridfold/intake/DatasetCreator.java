@@ -77,12 +77,7 @@ final class DatasetCreator {
 
   private void refuseIfStillAhead(Write write) {
     if (commands.isAheadOfDeletion(write.dataset(), write.sending())) {
-      write
-          .done()
-          .completeExceptionally(
-              new Refusal(
-                  Reason.ADMIN_CUT_REQUIRED,
-                  "the dataset has been deleted, and the request's Gridfold-Admin-Cut is higher than the cluster's; if it still stands, send it again with this reply's"));
+      write.done().completeExceptionally(AdminCommands.aheadOfDeletion());
     } else {
       release(List.of(write));
     }

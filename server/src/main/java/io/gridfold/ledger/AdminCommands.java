@@ -196,6 +196,12 @@ public final class AdminCommands {
         && reopenings.has(dataset);
   }
 
+  public static Refusal aheadOfDeletion() {
+    return new Refusal(
+        Reason.ADMIN_CUT_REQUIRED,
+        "the dataset has been deleted, and the request's Gridfold-Admin-Cut is higher than the cluster's; if it still stands, send it again with this reply's");
+  }
+
   /** A partition may hold a request up for minutes, but it is no older than its connection. */
   private boolean isConnectionOlder(String dataset, Sending sending) {
     return !sending.namesCut() && reopenings.lastCut(dataset) > sending.connectionCut();
@@ -410,6 +416,8 @@ public final class AdminCommands {
           long cut = context.view().cut();
           if (hasQuantity(name, quantity) || !context.map().has(Feature.QUANTITIES)) {
             done.complete(cut);
+          } else if (context.map().dataset(name) == null && isAheadOfDeletion(name, sending)) {
+            done.completeExceptionally(aheadOfDeletion());
           } else {
             var claim =
                 new AdminCommand(

@@ -19,6 +19,7 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
@@ -506,6 +507,18 @@ class AdminCommandsTest {
     assertEquals(Refusal.Reason.ADMIN_CUT_REQUIRED, ((Refusal) late.exceptionNow()).reason());
     await(quick, node -> node.sentAfter(1_000_000).write("ozone", oneRow())).join();
     await(quick, node -> naming(node).write("noise", oneRow())).join();
+  }
+
+  @Test
+  void norDoesItsClaimOfAQuantity() {
+    await(quick, node -> naming(node).delete("noise")).join();
+    var late =
+        await(quick, node -> node.sentAfter(1_000_000).write("noise", Tags.NONE, "db", oneRow()));
+    assertEquals(List.of(), datasetsLater());
+    assertCutRequired(late);
+    await(quick, node -> naming(node).write("noise", Tags.NONE, "db", oneRow())).join();
+    await(quick, node -> node.sentAfter(1_000_000).write("ozone", Tags.NONE, "o3", oneRow()))
+        .join();
   }
 
   @Test
