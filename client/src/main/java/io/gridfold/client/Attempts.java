@@ -30,6 +30,11 @@ final class Attempts {
     return sent;
   }
 
+  /** Whether a write that has failed may have been stored all the same. */
+  boolean anyMayCount() {
+    return sent > withoutEffect;
+  }
+
   /** Whether any but the one that succeeded may have been stored too. */
   boolean othersMayCount() {
     return sent - withoutEffect > 1;

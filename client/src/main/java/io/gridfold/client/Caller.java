@@ -57,6 +57,7 @@ final class Caller {
   /** The second round covers a kept connection that its node has closed meanwhile. */
   Body read(Request request) {
     return repeat(
+        new Attempts(),
         attempts -> {
           survey();
           return round(
@@ -81,10 +82,19 @@ final class Caller {
 
   /** A dataset is a set, so a write may reach any number of nodes, though of one cluster only. */
   WriteResult write(Request request) {
-    return persist(attempts -> {
-      requireCluster();
-      return Json.writeResult(round(request, bulk, attempts).bytes(), attempts);
-    });
+    var attempts = new Attempts();
+    try {
+      return persist(
+          attempts,
+          same -> {
+            requireCluster();
+            return Json.writeResult(round(request, bulk, same).bytes(), same);
+          });
+    } catch (GridfoldException last) {
+      throw last.status() / 100 == 4 && last.isTransient() && attempts.anyMayCount()
+          ? GridfoldException.inDoubt(last)
+          : last;
+    }
   }
 
   /**
@@ -110,14 +120,16 @@ final class Caller {
   }
 
   private <T> T once(Try<T> call) {
-    return repeat(call, (rounds, waitMillis) -> false, failure -> {});
+    return repeat(new Attempts(), call, (rounds, waitMillis) -> false, failure -> {});
   }
 
   Optional<String> clusterId() {
-    return persist(attempts -> {
-      requireCluster();
-      return transport.cluster().get();
-    });
+    return persist(
+        new Attempts(),
+        attempts -> {
+          requireCluster();
+          return transport.cluster().get();
+        });
   }
 
   /** Gives a node's refusal while none is in a cluster. Only a write has to wait for that. */
@@ -144,16 +156,16 @@ final class Caller {
     return new Round(transport, nodes, request, hedge, budget, attempts).run();
   }
 
-  private <T> T persist(Try<T> once) {
+  private <T> T persist(Attempts attempts, Try<T> once) {
     long startNanos = System.nanoTime();
     Patience inTime =
         (rounds, waitMillis) ->
             Duration.ofNanos(System.nanoTime() - startNanos).compareTo(retryWritesFor) < 0;
-    return repeat(once, inTime, onRetry);
+    return repeat(attempts, once, inTime, onRetry);
   }
 
-  private <T> T repeat(Try<T> once, Patience patience, Consumer<GridfoldException> listener) {
-    var attempts = new Attempts();
+  private <T> T repeat(
+      Attempts attempts, Try<T> once, Patience patience, Consumer<GridfoldException> listener) {
     budget.onCall();
     try {
       for (int rounds = 1; ; rounds++) {

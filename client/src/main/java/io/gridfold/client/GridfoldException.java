@@ -18,7 +18,7 @@ public sealed class GridfoldException extends RuntimeException permits RejectedR
     this.status = status;
   }
 
-  /** The HTTP status of the last reply, or 0 if there was none. */
+  /** The HTTP status of the last reply, or 0 if there was none or it leaves a write in doubt. */
   public int status() {
     return status;
   }
@@ -39,6 +39,12 @@ public sealed class GridfoldException extends RuntimeException permits RejectedR
   static GridfoldException interrupted(InterruptedException e) {
     Thread.currentThread().interrupt();
     return new GridfoldException(0, "interrupted while waiting for the cluster", e);
+  }
+
+  /** A refusal's own status would say that nothing was stored. */
+  static GridfoldException inDoubt(GridfoldException refusal) {
+    return new GridfoldException(
+        0, refusal.getMessage() + "; another attempt may have stored the write", refusal);
   }
 
   static GridfoldException unreachable(URI node, Throwable cause) {

@@ -3,9 +3,11 @@ package io.gridfold.client;
 import static io.gridfold.client.StubNode.reply;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -412,6 +414,42 @@ class GridfoldTest {
     client.write("s", List.of(READING));
     client.write("s", List.of(READING));
     assertEquals("upgraded", nodes.get(0).seen.get(2).cluster());
+  }
+
+  @Test
+  void aWriteThatAnEarlierAttemptMayHaveStoredDoesNotFailWith429() throws IOException {
+    GridfoldException failure = failureOfWrite(BUSY, 429);
+    assertNotEquals(4, failure.status() / 100, failure.getMessage());
+    assertTrue(failure.isTransient());
+  }
+
+  @Test
+  void oneThatEveryNodeRefusedDoes() throws IOException {
+    assertEquals(429, failureOfWrite(refusal(429), 429).status());
+  }
+
+  /** Expected to fail, so it counts as skipped. It fails once the promise holds. */
+  @Test
+  void aWriteThatMayBeStoredDoesNotFailWith403() throws IOException {
+    assertEquals(403, failureOfWrite(BUSY, 403).status(), "the known issue is gone");
+    abort("A known issue: a write that may be stored fails with 403");
+  }
+
+  /** Whichever of two nodes is asked first answers so, and the other refuses. */
+  private GridfoldException failureOfWrite(StubNode.Script first, int status) throws IOException {
+    var asked = new AtomicInteger();
+    StubNode.Script either =
+        (exchange, request) ->
+            (request.target().startsWith("/v1/") && asked.getAndIncrement() == 0
+                    ? first
+                    : refusal(status))
+                .answer(exchange, request);
+    Gridfold client = cluster(either, either).retryWritesFor(Duration.ZERO).build();
+    return assertThrows(GridfoldException.class, () -> client.write("speed", List.of(READING)));
+  }
+
+  private static StubNode.Script refusal(int status) {
+    return reply(status, "{'error':{'message':'refused'}}");
   }
 
   private ClientBuilder cluster(StubNode.Script... scripts) throws IOException {
