@@ -1,5 +1,7 @@
 package io.gridfold.ledger;
 
+import io.gridfold.env.OutdatedReleaseException;
+
 /**
  * What an earlier release would ignore or misread. The ledger holds a level, which rises only when
  * every node understands it, and nothing uses a feature before {@link ClusterMap#has} allows it.
@@ -68,12 +70,7 @@ public enum Feature {
   /** Stops a node that is older than its cluster. */
   static void checkKnown(int clusterLevel) {
     if (clusterLevel > LEVEL) {
-      throw new IllegalStateException(
-          "the cluster uses feature level "
-              + clusterLevel
-              + ", and this release has only "
-              + LEVEL
-              + "; upgrade this node");
+      throw new OutdatedReleaseException(clusterLevel, LEVEL);
     }
   }
 }

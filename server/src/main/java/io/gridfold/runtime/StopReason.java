@@ -4,6 +4,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DataLossException;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.NameTakenException;
+import io.gridfold.env.OutdatedReleaseException;
 import io.gridfold.env.UnusableFolderException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,6 +73,8 @@ record StopReason(String cause, String advice, boolean needsTrace) {
               message,
               "Keep only one of the two. Started again, this one waits while the other runs",
               false);
+      case OutdatedReleaseException _ ->
+          new StopReason(message, "Start the cluster's release on its folder", false);
       case DiskFullException _ -> new StopReason(message, "Make room on its disk" + AGAIN, true);
       case DamagedFileException _ ->
           new StopReason(

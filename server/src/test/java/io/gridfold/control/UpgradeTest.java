@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.env.OutdatedReleaseException;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Entry;
 import io.gridfold.ledger.Feature;
@@ -72,7 +73,7 @@ class UpgradeTest {
   void aNodeThatIsOlderThanItsClusterStops() {
     var stop =
         assertThrows(
-            IllegalStateException.class,
+            OutdatedReleaseException.class,
             () -> leader.commit(draft -> draft.featureLevel = Feature.LEVEL + 1));
     assertTrue(stop.getMessage().endsWith("upgrade this node"), stop.getMessage());
   }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.DataLossException;
+import io.gridfold.env.OutdatedReleaseException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -68,6 +69,13 @@ class StopReasonTest {
             .formatted(folder, Files.getOwner(folder).getName()),
         reason.cause());
     assertTrue(reason.advice().contains("chown"));
+  }
+
+  @Test
+  void aNodeThatIsOlderThanItsClusterIsNoBug() {
+    StopReason reason = StopReason.of(new OutdatedReleaseException(3, 2));
+    assertTrue(reason.cause().endsWith("upgrade this node"), reason.cause());
+    assertEquals("Start the cluster's release on its folder", reason.advice());
   }
 
   @Test
