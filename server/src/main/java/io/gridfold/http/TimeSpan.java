@@ -23,10 +23,10 @@ record TimeSpan(long millis, @Nullable ZoneId zone) {
     // Where the clocks skip midnight, a day starts at 01:00, and the days around it do not.
     boolean startsDay = from.isEqual(from.toLocalDate().atStartOfDay(zone));
     LocalDateTime local = startsDay ? from.toLocalDate().atStartOfDay() : from.toLocalDateTime();
-    return local
-        .plusDays(times * millis / Times.DAY_MILLIS)
-        .atZone(zone)
-        .toInstant()
-        .toEpochMilli();
+    LocalDateTime wanted = local.plusDays(times * millis / Times.DAY_MILLIS);
+    ZonedDateTime to = wanted.atZone(zone);
+    // A time that the clocks skip moves forward. A step back must not so end on the next day.
+    boolean overshoots = times < 0 && to.toLocalDate().isAfter(wanted.toLocalDate());
+    return (overshoots ? wanted.toInstant(to.getOffset()) : to.toInstant()).toEpochMilli();
   }
 }
