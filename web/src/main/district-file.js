@@ -69,7 +69,8 @@ export async function readDistricts(file) {
     };
   });
   const assumed = features.some(
-    ({ properties, geometry }) => !properties?.radius && !/Polygon/.test(geometry.type),
+    ({ properties, geometry }) =>
+      (properties?.radius ?? null) === null && !/Polygon/.test(geometry.type),
   );
   const notes = [
     assumed ? `Lines and points without a "radius" reach ${USUAL_RADIUS_METRES} m.` : "",

@@ -67,6 +67,16 @@ const redAt = (page, at) =>
   }, at);
 
 export function testDistricts() {
+  pageTest("a radius of 0 is not called missing", async (visit) => {
+    await write("spots", `a,${Date.now() - 1000},50,10,20\n`);
+    const page = await visit(`${url}/#dataset=spots`);
+    const geometry = { type: "Point", coordinates: [10, 50] };
+    const features = [{ type: "Feature", properties: { radius: 0 }, geometry }, feature("", null)];
+    await drop(page, JSON.stringify({ type: "FeatureCollection", features }));
+    await shows(page, "#districts-note", /lack of a geometry: 1/);
+    assert.doesNotMatch(await page.innerText("#districts-note"), /25 m/);
+  });
+
   pageTest(
     "dropped districts are coloured and ranked, live, and their names stay text",
     async (visit) => {
