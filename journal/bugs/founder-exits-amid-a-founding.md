@@ -12,6 +12,7 @@
 
 **Cost.** After a refused `bootstrap`, joining may take 3.5 s longer.
 
-**What is left.** A founding that stalls for longer before that founder has begun its log.
+**What is left.** A founding that stalls for longer before that founder has begun its log. With the founders cut off from each other for 11 s, and the call at 5 s, a founder exited in 6 runs of 6. With the call in the first 3.5 s, none did in 12.
+No fix was tried: a founder cannot tell a stalled founding from one that was refused, and a longer wait would only move the limit. `norIfTheFoundingHasStalledForFiveSeconds` is expected to fail.
 
 **Test.** `FoundingTest.noFounderExitsIfItsOldClusterCallsAmidTheFounding`, which fails without the fix.

@@ -11,6 +11,7 @@ Asking only whether the manifest's entry is in this ledger would be quicker, but
 
 **Cost.** The comparison exports each reading at least once, so it is far slower than a copy.
 
-**What is left.** A tile with readings that the cluster lacks, expired ones included, still waits for the operator. So does a buffer that was set aside.
+**What is left.** A tile with readings that the cluster lacks, expired ones included, still waits for the operator. So does a buffer that was set aside. Such files may be the only copy of those readings, so no node should delete them.
+`OtherForksRoomTest.aNodeHealsThoughATrialsFilesFillItsDisk` is expected to fail. The buffer has no test of its own.
 
 **Tests.** `SetAsideRoomTest.aNodeWhoseOldFilesWereSetAsideHealsOnATightDisk` failed before. Its set-up had asked that the files be there after 10 seconds, and now asks that they get there within 10. `OtherForksRoomTest` shows that a trial's tile stays.

@@ -21,6 +21,7 @@
 
 **A fault of the fix.** An independent test broke a sensor's export amid an upgrade, since a new replica divided the section that an old one had begun. The count now waits for the feature level. That has no test in CI, which has no old nodes.
 
-**What is left.** Over eight million rows at one point and instant.
+**What is left.** Over eight million rows at one point and instant. Such an export fails if its replica is lost late in a pass. More passes would only move the limit.
+`SentRowsTest.nineMillionRowsOfOnePointAndInstantCanChangeReplica` is expected to fail. It tests the gateway's memory of rows alone, not a whole export.
 
 **Tests.** `LongSectionsTest`, at the default sizes, and `SlowExportsTest.slowExportsOfOneSensorFinishAndKeepNoOtherOut`, which replaces the test of the exemption.

@@ -19,7 +19,8 @@ On five real nodes with two small tmpfs disks, writes got 429 for about 4 second
 
 **Cost.** About 4 MiB more on each member. The members may all be in one zone until room is made, and the status says so.
 
-**What is left.** Each room serves once, until the disk has plenty again, so a member that restarts meanwhile stays out. A file system that copies on write, such as Btrfs or ZFS, may need room to write over a file; none was tried.
+**What is left.** Each room serves once, until the disk has plenty again, so a member that restarts meanwhile stays out. On three machines, nothing is served once both have restarted: `twoMembersWithNoByteLeftMayRestartInTurn` is expected to fail. On four machines the restart of both left three nodes ready, and on five all.
+A file system that copies on write, such as Btrfs or ZFS, may need room to write over a file; none was tried.
 
 **Tests.** `TwoFullDisksTest`'s `writesGoOnThoughTwoOfThreeMembersLoseEveryByteAtOnce` and `onFourMachinesTheLedgerGoesOnAndNamesTheDisks` failed before.
 The first used to ask for writes on four machines, of which two had room. The guarantees and `everyRefusalIsA429ThatNamesADisk` say that those get 429 whatever the ledger does. So it now has five machines, and the second keeps the four.

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.SimDisk;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,11 +15,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OtherForksRoomTest {
   private static final String SET_ASIDE = "tiles/set-aside/.*segment";
 
+  private final ForkScene scene = new ForkScene(1, 3, Scene.oneTile().with("hotBytes", 0L));
+  private final Member node = scene.nodes.getLast();
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theyStayOnlyIfTheyHaveReadingsOfTheirOwn(boolean fromATrial) {
-    var scene = new ForkScene(1, 3, Scene.oneTile().with("hotBytes", 0L));
-    Member node = scene.nodes.getLast();
+    setAsideAndWait(fromATrial);
+    assertEquals(fromATrial, !paths(node, SET_ASIDE).isEmpty());
+    assertEquals(fromATrial, scene.health.warns("has set aside"));
+    assertEquals(fromATrial, !node.isReady());
+  }
+
+  @Test
+  @ExpectedToFail("the node waits for the operator")
+  void aNodeHealsThoughATrialsFilesFillItsDisk() {
+    setAsideAndWait(true);
+    assertTrue(node.isReady(), "the node waits for the operator");
+  }
+
+  private void setAsideAndWait(boolean fromATrial) {
     SimDisk disk = node.host().disk();
     for (int i = 0; i < 600; i++) {
       scene.write(node, ForkScene.LIVE);
@@ -34,9 +50,5 @@ class OtherForksRoomTest {
     assertTrue(scene.world.runUntil(() -> !paths(node, SET_ASIDE).isEmpty(), 10 * SECONDS));
 
     scene.world.runFor(120 * SECONDS);
-
-    assertEquals(fromATrial, !paths(node, SET_ASIDE).isEmpty());
-    assertEquals(fromATrial, scene.health.warns("has set aside"));
-    assertEquals(fromATrial, !node.isReady());
   }
 }

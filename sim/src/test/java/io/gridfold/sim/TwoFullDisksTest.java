@@ -282,6 +282,20 @@ class TwoFullDisksTest {
     assertTrue(gateway.isReady());
   }
 
+  /** The room that a member keeps for its log serves only the process that first needs it. */
+  @Test
+  @ExpectedToFail("nothing is served")
+  void twoMembersWithNoByteLeftMayRestartInTurn() {
+    scene = new Scene(1, SETTINGS, 3);
+    Member gateway = takeEveryByteOfTwoOfThreeMembers();
+    assertTrue(gateway.isReady());
+    for (Member member : scene.rig.health().inLedger("member")) {
+      member.host().crash();
+      scene.world.runFor(20 * SECONDS);
+    }
+    assertTrue(gateway.isReady(), "nothing is served");
+  }
+
   private Member takeEveryByteOfTwoOfThreeMembers() {
     Member gateway = scene.rig.health().inLedger("leader").getFirst();
     scene.write(gateway, scene.newReadings(20));

@@ -3,6 +3,7 @@ package io.gridfold.sim.identity;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static java.util.stream.Collectors.toSet;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -11,9 +12,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.identity.Contacts;
+import io.gridfold.identity.IdentityMessage.AskCluster;
 import io.gridfold.identity.IdentityMessage.TellCluster;
 import io.gridfold.identity.IdentityMessage.TellEmpty;
 import io.gridfold.ledger.LeaderMessage.Join;
+import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
@@ -227,6 +230,36 @@ class FoundingTest {
         assertTrue(!founder.isReady() || scene.warnings(founder).contains(real));
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("but its ledger to cluster")
+  void norIfTheFoundingHasStalledForFiveSeconds() {
+    var scene = new Scene(1, 4);
+    Member first = scene.founders.getFirst();
+    Host old = scene.nodes.getLast().host();
+    old.pause();
+    unmountAll(scene);
+    scene.nodes.forEach(scene.rig.cluster()::unwatch);
+    scene.world.runFor(3 * SECONDS);
+    scene
+        .world
+        .network()
+        .setFilter((from, to, message) ->
+            from.equals(old)
+                || to.equals(old)
+                || message instanceof AskCluster
+                || message instanceof TellEmpty);
+    first
+        .host()
+        .run(() -> {
+          var _ = Scene.service(first).bootstrap(List.of(Service.ANY_CLUSTER));
+        });
+    scene.world.runFor(5 * SECONDS);
+    old.resume();
+    scene.world.runFor(6 * SECONDS);
+    scene.world.network().setFilter((_, _, _) -> true);
+    assertDoesNotThrow(() -> scene.world.runFor(30 * SECONDS));
   }
 
   @Test
