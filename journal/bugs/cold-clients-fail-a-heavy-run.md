@@ -12,3 +12,4 @@ At half of the load the warm-up had not ended after 70 s, on cores that were far
 **Cost.** Such a run begins about 40 s later.
 
 **Test.** `known-issues/faults-at-full-load.py`, which held nothing back before its power loss of all. It was not run without the fix.
+[A later run](../the-last-checks-of-0.5.1.md#the-load-scripts) held queries back in its first 9 s again, so that script is listed as an open bug.

@@ -32,4 +32,4 @@ The worst query was 113 ms with it, and 111 without. It is one line, and is the 
 
 Warming the search code before any query comes [was tried, and deleted](made-up-searches-count-as-demand.md). The rest needs faster code or more cores.
 
-**Tests.** `known-issues/cold-code-slows-writes.py`, of which only the control has run, `first-queries-are-slow.py` and `bursts-are-slow.py`.
+**Tests.** `known-issues/cold-code-slows-writes.py`, of which only the control has run, and `bursts-are-slow.py`. `first-queries-are-slow.py` held three times of three [on its 20 cores](../the-last-checks-of-0.5.1.md#the-load-scripts), so its row is gone.
