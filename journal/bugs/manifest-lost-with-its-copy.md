@@ -20,4 +20,6 @@ Each backup also writes again a manifest or copy that is lost or damaged, from t
 Where the cluster still has a lost backup's readings, the repository holds them twice until they age out. So it does for a run of 0.5.0 that was killed before it had finished a part.
 With no notes, as after 0.5.0 or with two backups lost in a row, readings that only those had come back without tags. If their dataset is in no earlier backup either, nothing tells that it was deleted since.
 
+**Later.** Objects with no note are [set aside](killed-old-backup-revives-deleted.md), and noted ones [join their dataset's series](lost-backups-readings-outlive-deletion.md). The note of a run's end [stays](overtaken-backup-makes-lost-one-pass-for-killed.md), and [holds its keep](lost-backups-keep-is-forgotten.md).
+
 **Test.** `LostBackupsTest`, of which 13 cases fail without the fix. `aManifestThatIsLostWithItsCopyCostsNoReading` has moved there, and is no longer expected to fail.

@@ -16,7 +16,7 @@ This also mends:
 - [a copy that closed after a further backup](repeated-restore-closes-a-copy-after-a-backup.md);
 - a repeated restore of a file, which closed for ever after the times that a retention had once dropped;
 - the limit of 1,000 notes, after which none was left though their datasets were gone. These notes go with their dataset, the newest 2,000 stay, and they push out none that backups need;
-- two files of `recover` with the same cut, which passed for one. Their sizes now count.
+- two files of `recover` with the same cut, which passed for one. Their [checksums](twin-recover-files-pass-for-one.md) now count.
 
 **Not chosen.** Dropping the note when a restore is given up. The repository's notes are out of the cluster's reach, and the other two ways would have stayed.
 

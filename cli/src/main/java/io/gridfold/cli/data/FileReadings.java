@@ -7,7 +7,7 @@ import io.gridfold.input.BadInputException;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +15,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A single backup file, which is checked whole before any of it is loaded. */
@@ -24,7 +26,7 @@ final class FileReadings implements SavedReadings {
   private final Sources loaded;
 
   /** Tells apart two files of one cut that name no writer, as those of {@code recover}. */
-  private long bytes;
+  private long checksum;
 
   private Service.@Nullable Catalog checked;
 
@@ -43,11 +45,10 @@ final class FileReadings implements SavedReadings {
     var source = new Sources(List.of(file));
     var rows = new AtomicLong();
     try (var progress = new Progress(rows::get, source::shareRead);
-        var in = source.open(file)) {
+        var in = new CheckedInputStream(source.open(file), new CRC32())) {
       var reader = new BackupReader(in);
       Service.Catalog catalog = reader.catalog();
       checked = catalog;
-      bytes = Files.size(file);
       RestorePlan plan = planner.apply(choice.of(catalog));
       forEachChosen(
           reader,
@@ -55,6 +56,8 @@ final class FileReadings implements SavedReadings {
             rows.addAndGet(page.size());
             plan.count(dataset, page);
           });
+      in.transferTo(OutputStream.nullOutputStream());
+      checksum = in.getChecksum().getValue();
       Progress.say(
           "Checked %s at cut %d: %s."
               .formatted(
@@ -83,7 +86,7 @@ final class FileReadings implements SavedReadings {
     // A later file need not have an earlier one's readings, so the cut is part of the id.
     long writer = catalog.writerOf(catalog.cut());
     return "file"
-        + Integer.toHexString(Objects.hash(catalog.cut(), writer == 0 ? bytes : writer, names));
+        + Integer.toHexString(Objects.hash(catalog.cut(), writer == 0 ? checksum : writer, names));
   }
 
   @Override

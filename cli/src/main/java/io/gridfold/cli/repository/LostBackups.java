@@ -13,17 +13,18 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The backups after the newest manifest, of which only the objects are left. These may be the only
- * copies of their readings, so the next backup takes them in as series of their own. Only a run
- * that is proven not to have ended is no such backup.
+ * copies of their readings, so the next backup takes them in. Only a run that is proven not to have
+ * ended is no such backup.
  *
  * @param newest the last that has a manifest, or 0
+ * @param lastEnded the last that has noted its end, or 0
  * @param sizes their objects', by key
  */
-record LostBackups(Repository repository, int newest, NavigableMap<String, Long> sizes) {
+record LostBackups(
+    Repository repository, int newest, int lastEnded, NavigableMap<String, Long> sizes) {
   /** Is of no cluster's history. A restore's marks name its cut, and take no negative one. */
   private static final Sighting UNKNOWN = new Sighting("unknown", new Moment(0, 0), 0, 0, 0);
 
@@ -33,18 +34,19 @@ record LostBackups(Repository repository, int newest, NavigableMap<String, Long>
     // In this order, since a run notes its start before its objects and its end after its manifest.
     var sizes = new TreeMap<>(repository.objectSizes());
     var unended = repository.unendedRuns();
+    int lastEnded = repository.lastEndedRun();
     int newest = repository.newestBackup();
     sizes
         .keySet()
         .removeIf(key ->
             Repository.backupOf(key) <= newest || unended.contains(Repository.backupOf(key)));
-    var lost = new LostBackups(repository, newest, sizes);
+    var lost = new LostBackups(repository, newest, lastEnded, sizes);
     for (int backup : lost.numbers()) {
       if (repository.hasPartOfFirstFormat(backup)) {
         sizes.keySet().removeIf(key -> Repository.backupOf(key) == backup);
       }
     }
-    if (newest == 0 && lost.nextNumber() > 2) {
+    if (newest == 0 && lost.numbers().higher(1) != null) {
       throw new IOException(
           repository + " has lost its manifests. Put them back, or back up to another place");
     }
@@ -57,25 +59,34 @@ record LostBackups(Repository repository, int newest, NavigableMap<String, Long>
 
   /** It is past theirs, so that none of their objects passes for the next run's. */
   int nextNumber() {
-    return 1 + numbers().stream().reduce(newest, Math::max);
+    return 1 + numbers().stream().reduce(Math.max(newest, lastEnded), Math::max);
   }
 
-  /** The newest manifest, with their objects too. */
+  /** The newest manifest, with their objects too, and the keep of the last of them. */
   Manifest addTo(Manifest last, Consumer<String> notes) throws IOException {
     var left = new TreeMap<>(sizes);
+    var older = new ArrayList<>(last.series());
     var noted = new LinkedHashMap<Source, Series>();
     for (int backup : numbers()) {
       notes.accept(
           "Backup %d has left objects but no manifest. Their readings stay.".formatted(backup));
-      repository.finishedParts(backup).stream()
-          .sorted(Comparator.comparingLong(part -> part.upTo().cut()))
-          .flatMap(FinishedPart::series)
-          .map(one -> one.only(object -> left.remove(object.key()) != null))
-          .forEach(one ->
-              noted.merge(
-                  new Source(one.first(), one.name()),
-                  one,
-                  (earlier, later) -> later.with(joined(earlier.objects(), later.objects()))));
+      var parts = new ArrayList<>(repository.finishedParts(backup));
+      parts.sort(Comparator.comparingLong(part -> part.upTo().cut()));
+      for (FinishedPart part : parts) {
+        for (Series described : part.series().toList()) {
+          Series one = described.only(object -> left.remove(object.key()) != null);
+          Series before = earlierOf(one, last).orElse(null);
+          if (before != null && before.source().at().equals(part.since())) {
+            older.replaceAll(
+                other -> other.id().equals(before.id()) ? other.continuedBy(one) : other);
+          } else {
+            noted.merge(
+                new Source(one.first(), one.name()),
+                before == null ? one : one.related(before.family(), before.kin()),
+                Series::continuedBy);
+          }
+        }
+      }
     }
     var byName = new TreeMap<String, List<HourObject>>();
     for (String key : left.keySet()) {
@@ -85,41 +96,43 @@ record LostBackups(Repository repository, int newest, NavigableMap<String, Long>
     }
     var all = new ArrayList<Series>();
     byName.forEach((name, objects) -> {
-      all.add(unnoted(name, objects, last));
+      Series aside = unnoted(name, objects, last);
+      all.add(aside);
       notes.accept(
-          "Nothing tells the tags of that backup's readings of %s, so those have none."
-              .formatted(name));
+          "Nothing tells the dataset or the tags of that backup's readings of %1$s, so a plain restore leaves them out. They stay until a backup is given --purge %1$s, and restore loads them with --series %2$s."
+              .formatted(name, aside.id()));
     });
-    all.addAll(last.series());
+    all.addAll(older);
     noted.values().stream().filter(one -> !one.objects().isEmpty()).forEach(all::add);
-    return last.with(all);
+    long keepMillis = last.keepMillis();
+    return last.with(
+        lastEnded > newest ? repository.keepOfRun(lastEnded).orElse(keepMillis) : keepMillis, all);
   }
 
-  private static List<HourObject> joined(List<HourObject> some, List<HourObject> more) {
-    return Stream.concat(some.stream(), more.stream()).toList();
+  /** The series of a noted one's dataset, or of one that had its id in another history. */
+  private static Optional<Series> earlierOf(Series noted, Manifest last) {
+    return last.series().reversed().stream()
+        .filter(one ->
+            one.name().equals(noted.name())
+                && one.source().cluster().equals(noted.source().cluster())
+                && one.source().id() == noted.source().id())
+        .findFirst();
   }
 
-  /** They are most likely of the dataset that had their name in the backup before. */
+  /**
+   * They are set aside, since their dataset may have been deleted. They age as did the one that had
+   * their name in the backup before.
+   */
   private static Series unnoted(String name, List<HourObject> objects, Manifest last) {
-    Series before =
+    long retentionMillis =
         last.series().reversed().stream()
             .filter(one -> one.name().equals(name) && !one.deleted())
             .findFirst()
-            .orElse(null);
+            .map(Series::retentionMillis)
+            .orElse(0L);
     String id = Series.idFrom(Repository.randomName());
     return new Series(
-        id,
-        name,
-        before == null ? id : before.family(),
-        UNKNOWN,
-        UNKNOWN,
-        before == null ? List.of() : before.datasets().distinct().toList(),
-        false,
-        before == null ? 0 : before.retentionMillis(),
-        "",
-        "",
-        "",
-        objects);
+        id, name, id, UNKNOWN, UNKNOWN, List.of(), true, retentionMillis, "", "", "", objects);
   }
 
   /** Nothing if it is damaged, as a killed run leaves one in a folder. */
@@ -154,6 +167,6 @@ record LostBackups(Repository repository, int newest, NavigableMap<String, Long>
         untilMillis,
         0,
         0,
-        HourObject.Fate.LIVING);
+        HourObject.Fate.SET_ASIDE);
   }
 }

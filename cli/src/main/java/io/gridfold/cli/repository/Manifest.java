@@ -33,9 +33,9 @@ public record Manifest(
     return series.stream().flatMap(one -> one.objects().stream());
   }
 
-  Manifest with(List<Series> others) {
+  Manifest with(long newKeepMillis, List<Series> others) {
     return new Manifest(
-        format, number, cluster, cut, writer, madeAt, keepMillis, others, checkedUpTo, damaged);
+        format, number, cluster, cut, writer, madeAt, newKeepMillis, others, checkedUpTo, damaged);
   }
 
   /** Whether its run knew of no damage. */

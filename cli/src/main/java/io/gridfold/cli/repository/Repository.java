@@ -54,6 +54,7 @@ public final class Repository implements Closeable {
   private static final String JSON_END = ".json.gz";
   private static final String BEGUN = "-begun";
   private static final String ENDED = "-ended";
+  private static final String KEEP = "keepMillis";
   private static final JsonMapper JSON = new JsonMapper();
   private static final DateTimeFormatter HOUR =
       DateTimeFormatter.ofPattern("uuuu-MM/dd'T'HH", Locale.ROOT).withZone(ZoneOffset.UTC);
@@ -237,7 +238,8 @@ public final class Repository implements Closeable {
       throw new IOException(store + " does not list the manifest that was just written");
     }
     store.putIfAbsent(manifestKey(COPIES, manifest.number()), bytes);
-    store.putIfAbsent(runKey(manifest.number(), ENDED), toBytes(Map.of()));
+    store.putIfAbsent(
+        runKey(manifest.number(), ENDED), toBytes(Map.of(KEEP, manifest.keepMillis())));
   }
 
   /** Tells the objects of a run that is killed from those of a backup that loses its manifest. */
@@ -252,6 +254,22 @@ public final class Repository implements Closeable {
         .map(Repository::backupOf)
         .filter(one -> keys.contains(runKey(one, BEGUN)) && !keys.contains(runKey(one, ENDED)))
         .collect(Collectors.toSet());
+  }
+
+  /** The number of the last backup that has noted its end, or 0. */
+  int lastEndedRun() throws IOException {
+    return store.list(RUNS).keySet().stream()
+        .filter(key -> key.equals(runKey(backupOf(key), ENDED)))
+        .map(Repository::backupOf)
+        .reduce(0, Math::max);
+  }
+
+  /** Nothing if the note of its end is lost or damaged. */
+  OptionalLong keepOfRun(int backup) throws IOException {
+    return notes(RUNS, backup).stream()
+        .filter(note -> note.has(KEEP))
+        .mapToLong(note -> note.get(KEEP).asLong())
+        .findAny();
   }
 
   /** Release 0.5.0 leaves one only if its run has not ended. */
@@ -470,6 +488,8 @@ public final class Repository implements Closeable {
     }
     // If both manifests are lost, these tell the next backup what the objects are.
     store.list(PARTS).keySet().stream().filter(key -> backupOf(key) == backup).forEach(needed::add);
+    // A slower run of this number may yet note its start, which must not stand alone.
+    needed.add(runKey(backup, ENDED));
     Predicate<String> isSpare =
         key -> backupOf(key) > 0 && backupOf(key) <= backup && !needed.contains(key);
     for (String folder : List.of(RUNS, COPIES, MANIFESTS, PARTS, SWEEPS, READINGS)) {

@@ -75,6 +75,23 @@ public record Series(
         Stream.concat(objects.stream(), added.stream()).toList());
   }
 
+  /** With the objects of a later series of the same dataset, and what that one says of it. */
+  Series continuedBy(Series later) {
+    return new Series(
+        id,
+        name,
+        family,
+        first,
+        later.source,
+        kin,
+        false,
+        later.retentionMillis,
+        later.tags,
+        later.unrestored,
+        later.quantity,
+        Stream.concat(objects.stream(), later.objects.stream()).toList());
+  }
+
   Series with(List<HourObject> others) {
     return with(deleted, others);
   }

@@ -2,6 +2,7 @@ package io.gridfold.cli.data;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -84,6 +85,23 @@ class BackupFileTest {
         assertEquals(Map.of(), new BackupReader(in).catalog().ids());
       }
     }
+  }
+
+  @Test
+  void twoRecoveredOnesOfOneCutAndSizeAreToldApart() throws IOException {
+    assertEquals(contentOfRecovered("speed"), contentOfRecovered("speed"));
+    long bytes = Files.size(file);
+    assertNotEquals(contentOfRecovered("speed"), contentOfRecovered("noise"));
+    assertEquals(bytes, Files.size(file));
+  }
+
+  private String contentOfRecovered(String quantity) throws IOException {
+    var dataset =
+        new Service.DatasetInfo("x", 0, 0, Tags.NONE, Map.of(), Unrestored.NONE, 0, quantity);
+    Files.write(file, stream(new Service.Catalog(10, List.of(dataset))));
+    var saved = new FileReadings(file, new RestoreChoice());
+    saved.plan(catalog -> new RestorePlan(catalog, Map.of(), false, true, 0));
+    return saved.contentOf("x");
   }
 
   private static byte[] stream(long cut, long lostAt) {

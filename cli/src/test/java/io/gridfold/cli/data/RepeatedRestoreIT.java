@@ -56,6 +56,8 @@ class RepeatedRestoreIT {
   /** The most readings with which a day has answered, after a restore of a file or a repository. */
   private final Map<Opened, Integer> opened = new HashMap<>();
 
+  private boolean keepsOnlyNew;
+
   private record Opened(String source, int age) {}
 
   @BeforeAll
@@ -89,6 +91,7 @@ class RepeatedRestoreIT {
             "copy: repo1 broken, give-up, repo1 cut",
             "copy: file1 cut, give-up, file1 cut",
             "copy: repo1 old, repo2 cut, repo3 cut",
+            "speed: write, keep-new, repo1, keep-all, repo1 cut",
             "speed: repo3, repo1 cut, drop-old, repo3 cut",
             "speed: file1, drop-old, file1 cut, file1, file1 cut"),
         IntStream.range(0, Integer.getInteger("restore.seeds", 1))
@@ -126,11 +129,18 @@ class RepeatedRestoreIT {
     String name = steps.getFirst();
     String path = "/v1/datasets/" + name;
     opened.clear();
+    keepsOnlyNew = false;
     try {
       for (int i = 1; i < steps.size(); i++) {
         switch (steps.get(i)) {
           case "give-up" -> client.request("DELETE", path + "/restore", null);
-          case "drop-old" -> dropOld(name);
+          case "write" -> cluster.write(0, name, Samples.HEADER + row("c", 1));
+          case "keep-new" -> retain(name, true);
+          case "keep-all" -> retain(name, false);
+          case "drop-old" -> {
+            retain(name, true);
+            retain(name, false);
+          }
           default -> restore(name, steps.get(i), "step " + i + " of " + sequence);
         }
       }
@@ -139,13 +149,12 @@ class RepeatedRestoreIT {
     }
   }
 
-  private void dropOld(String name) {
-    for (String age : List.of(OLD + "d", "forever")) {
-      assertEquals(
-          0,
-          new CommandLine(new RetentionCommand())
-              .execute(name, age, "--yes", "--url", cluster.urls()));
-    }
+  private void retain(String name, boolean onlyNew) {
+    assertEquals(
+        0,
+        new CommandLine(new RetentionCommand())
+            .execute(name, onlyNew ? OLD + "d" : "forever", "--yes", "--url", cluster.urls()));
+    keepsOnlyNew = onlyNew;
     opened.keySet().removeIf(day -> day.age > OLD);
   }
 
@@ -175,9 +184,10 @@ class RepeatedRestoreIT {
             .execute(line.toArray(String[]::new));
     assertEquals(writesLeft.get() < 0 ? 1 : 0, status, where);
     for (int age : ages) {
-      int due = BACKUPS.get(number - 1).get(age);
+      int due = keepsOnlyNew && age > OLD ? 0 : BACKUPS.get(number - 1).get(age);
       int count = count(name, age);
       var day = new Opened(source, age);
+      assertTrue(due > 0 || count <= 0, "day " + age + " outlives the retention after " + where);
       if (count >= 0) {
         assertTrue(count >= due, "day " + age + " answers in part after " + where);
         opened.merge(day, due, Math::max);

@@ -64,6 +64,16 @@ class BackupRig implements BackupRun.Operator {
     store.fault = MemoryStore.Fault.NONE;
   }
 
+  /** The later backups lose their manifests. Release 0.5.0 leaves no notes either. */
+  void loseAfter(int backup, boolean hasNotes) {
+    store
+        .objects
+        .keySet()
+        .removeIf(key ->
+            Repository.backupOf(key) > backup
+                && key.matches(hasNotes ? "(manifests|copies)/.*" : "(?!readings).*"));
+  }
+
   Manifest newest() throws IOException {
     return new Repository(store).find(OptionalLong.empty());
   }

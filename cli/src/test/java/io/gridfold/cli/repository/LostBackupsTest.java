@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.repository.MadeUpCluster.Reading;
 import java.io.IOException;
@@ -51,7 +52,7 @@ class LostBackupsTest extends BackupRig {
     for (int night = 0; night < 9; night++) {
       backUp(0);
     }
-    assertEquals(all.keySet(), restorable().keySet());
+    assertEquals(all.keySet(), kept());
     assertEquals(all.size(), newest().objects().mapToLong(HourObject::rows).sum());
     if (lost == 1 && hasNotes) {
       assertEquals(all, restorable());
@@ -65,9 +66,93 @@ class LostBackupsTest extends BackupRig {
     loseAfter(0, false);
     cluster = new MadeUpCluster();
     backUp(0);
-    assertEquals(Set.of(reading), restorable().keySet());
+    assertEquals(Set.of(reading), kept());
     // A restore could not end the marks of a series with a lower one.
     assertEquals(0, newest().series().getFirst().source().at().cut());
+    restore(newest(), newest().series(), 0, true, true);
+    backUp(0);
+    assertEquals(Set.of(reading), restorable().keySet());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aKilledRunOfTheLastReleaseRevivesNoDeletedDataset(int backups) throws IOException {
+    cluster.write("noise", 1);
+    for (int night = 0; night < backups; night++) {
+      backUp(0);
+    }
+    cluster.write("speed", 1);
+    killBackup(0, "parts");
+    loseAfter(backups, false);
+    cluster.delete("speed");
+    cluster.write("speed", 2);
+    for (int night = 0; night < 2; night++) {
+      backUp(0);
+      assertEquals(cluster.readings(), restorable());
+    }
+    saysYes = true;
+    backUp(0, false, "speed");
+    assertEquals(cluster.readings().keySet(), kept());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewClustersDeletionCountsForTheirReadings(boolean full) throws IOException {
+    cluster.write("speed", 3);
+    backUp(0);
+    Reading reading = cluster.write("speed", 2);
+    backUp(0, full);
+    loseAfter(1, true);
+    cluster = new MadeUpCluster();
+    restore("speed", true);
+    backUp(0);
+    assertEquals(Set.of(), restorable().get(reading));
+    cluster.delete("speed");
+    cluster.write("speed", 1);
+    backUp(0);
+    assertEquals(cluster.readings(), restorable());
+  }
+
+  /** Only then does a restore of it end the marks that one of the lost backup has left. */
+  @Test
+  void theNextBackupContinuesTheLostOnesSeries() throws IOException {
+    for (int night = 0; night < 2; night++) {
+      cluster.write("speed", 1);
+      backUp(0);
+    }
+    Series lost = newest().series().getFirst();
+    loseAfter(1, true);
+    backUp(0);
+    assertEquals(List.of(lost.id()), newest().series().stream().map(Series::id).toList());
+    assertTrue(newest().series().getFirst().source().at().cut() >= lost.source().at().cut());
+  }
+
+  @Test
+  void theStartOfASlowerRunDoesNotMakeOnePassForKilled() throws IOException {
+    backUp(0);
+    Reading reading = cluster.write("speed", 1);
+    backUp(0);
+    new Repository(store).noteRunBegun(2);
+    loseAfter(1, true);
+    cluster = new MadeUpCluster();
+    backUp(0);
+    assertEquals(Set.of(reading), restorable().keySet());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aShorterKeepThanTheLostOnesAsksFirst(int backups) throws IOException {
+    Reading reading = cluster.write("speed", 10);
+    for (int night = 0; night < backups; night++) {
+      backUp(0);
+    }
+    backUp(400);
+    cluster.retain("speed", 2);
+    loseAfter(backups, true);
+    assertThrows(IllegalStateException.class, () -> backUp(0));
+    backUp(400);
+    assertEquals(1, questions);
+    assertEquals(Set.of(reading), kept());
   }
 
   @Test
@@ -139,7 +224,7 @@ class LostBackupsTest extends BackupRig {
     killBackup(400, "parts");
     backUp(400);
     assertEquals(1, store.keys(".rows").size());
-    assertEquals(List.of(), store.keys("runs/"));
+    assertEquals(List.of("runs/00000002-ended.json.gz"), store.keys("runs/"));
   }
 
   @ParameterizedTest
@@ -151,14 +236,5 @@ class LostBackupsTest extends BackupRig {
     store.objects.computeIfPresent(key, (_, _) -> lost ? null : new byte[9]);
     backUp(0);
     assertArrayEquals(sound, store.objects.get(key));
-  }
-
-  private void loseAfter(int backup, boolean hasNotes) {
-    store
-        .objects
-        .keySet()
-        .removeIf(key ->
-            Repository.backupOf(key) > backup
-                && key.matches(hasNotes ? "(manifests|copies)/.*" : "(?!readings).*"));
   }
 }

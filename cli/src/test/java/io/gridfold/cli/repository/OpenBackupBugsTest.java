@@ -33,6 +33,40 @@ class OpenBackupBugsTest extends BackupRig {
     expectToDiffer(false, backUp(400, false));
   }
 
+  @Test
+  void aLostBackupWithNoNotesIsRestoredWithItsTags() throws IOException {
+    cluster.declare("speed", "class:car");
+    cluster.write("speed", 1);
+    backUp(0);
+    var all = cluster.readings();
+    loseAfter(0, false);
+    cluster = new MadeUpCluster();
+    backUp(0);
+    expectToDiffer(all, restorable());
+  }
+
+  @Test
+  void whatAKilledRunOfTheLastReleaseLeftExpires() throws IOException {
+    cluster.write("speed", 5);
+    killBackup(0, "parts");
+    loseAfter(0, false);
+    backUp(0);
+    cluster.retain("speed", 2);
+    backUp(0);
+    expectToDiffer(cluster.readings().keySet(), kept());
+  }
+
+  @Test
+  void theNextBackupContinuesTheSeriesOfALostFullOne() throws IOException {
+    cluster.write("speed", 1);
+    backUp(0);
+    backUp(0, true);
+    String id = newest().series().getLast().id();
+    loseAfter(1, true);
+    backUp(0);
+    expectToDiffer(id, newest().series().getLast().id());
+  }
+
   private static void expectToDiffer(Object promised, Object found) {
     var broken =
         assertThrows(
