@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * Tells whether a row of CSV with cells to spare has a second meaning: two neighbouring cells may
  * be the halves of one number, and every field to their right may be in a later cell. Halves that
- * start in the position or the value always count. One thread uses it.
+ * start in the position or the value always count. So do most that end there if a number follows,
+ * even if another field would then be missing. One thread uses it.
  */
 final class SplitNumbers {
   private static final int NUMBERS = Field.LAT.bit() | Field.LON.bit() | Field.VALUE.bit();
@@ -23,8 +24,14 @@ final class SplitNumbers {
   /** The fields of the latest cell, if that may be a first half. */
   private int firstHalf;
 
+  /** Whether it is a time in digits alone, which a whole value often follows. */
+  private boolean firstHalfIsEpoch;
+
   private int splits;
   private boolean splitsPositionOrValue;
+
+  /** Whether the latest cell is in the position or the value, and may be a second half. */
+  private boolean mayBeShifted;
 
   /** Where the second half is, of the last split that could change a field. It moves the fewest. */
   private int secondHalf;
@@ -46,6 +53,7 @@ final class SplitNumbers {
     firstHalf = NO_HALF;
     splits = 0;
     splitsPositionOrValue = false;
+    mayBeShifted = false;
   }
 
   void add(int column, int fields, char[] text, int from, int until, boolean quoted) {
@@ -53,6 +61,9 @@ final class SplitNumbers {
     if (column > lastRead + Math.min(splits, lastRead) + 1) {
       return;
     }
+    int first = RowDraft.skipBlanks(text, from, until);
+    splitsPositionOrValue |=
+        mayBeShifted && first < until && "0123456789+-.".indexOf(text[first]) >= 0;
     boolean halves = firstHalf != NO_HALF && !quoted && mayEnd(text, from, until);
     splits += halves ? 1 : 0;
     if (halves && column <= lastRead + 1) {
@@ -62,7 +73,9 @@ final class SplitNumbers {
     } else if (splits > 0) {
       later.add(new String(text, from, until - from));
     }
-    int first = RowDraft.skipBlanks(text, from, until);
+    mayBeShifted =
+        halves && (fields & NUMBERS) != 0 && !firstHalfIsEpoch && !hasPoint(text, first, until);
+    firstHalfIsEpoch = (fields & CLOCKS) != 0 && endOfDigits(text, first, until) == until;
     firstHalf = !quoted && mayBegin(fields, text, first, until) ? fields : NO_HALF;
   }
 
@@ -126,8 +139,8 @@ final class SplitNumbers {
   }
 
   /**
-   * Whether a cell may be what followed the comma in 47,5 or 4,75e1, or in 1,234.5 as the value or
-   * in an unread column.
+   * Whether a cell may be what followed the comma in 47,5, 4,75e1 or 08:00:00,250Z, or in 1,234.5
+   * as the value or in an unread column.
    */
   private boolean mayEnd(char[] text, int from, int end) {
     int until = RowDraft.dropBlanks(text, from, end);
@@ -136,6 +149,7 @@ final class SplitNumbers {
     return at > from
         && (at == until
             || (text[at] | ' ') == 'e'
+            || ((firstHalf & CLOCKS) != 0 && Times.isZone(text, at, until))
             || (text[at] == '.' && at - from == 3 && mayBeGrouped));
   }
 

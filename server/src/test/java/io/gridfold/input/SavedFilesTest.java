@@ -80,6 +80,22 @@ class SavedFilesTest {
     assertSplit(header + "\n" + row + "\n", "tz=UTC");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          time,sensor,value,lat,lon,note | 2026-01-05T08:00:00,250Z,3277,47.5,52.5,13.4,
+          sensor,lat,lon,value,time,note | a,52.5,13.4,47.5,2026-01-05T08:00:00,250Z,
+          sensor,lat,lon,value,time,note | a,52.5,13.4,47.5,2026-01-05T08:00:00,5-05:00,
+          sensor,lat,lon,value,time,note | a,52.5,13.4,47.5,2026-01-05 08:00:00,250 UTC,
+          sensor,time,accuracy,lat,lon,value,note | a,1767600000000,3,5,52.5,13.4,NA,
+          sensor,time,accuracy,lat,lon,value | a,1767600000000,3,5,52.5,13.4,
+          """)
+  void evenIfAZoneFollowsOrTheValueIsMissing(String header, String row) {
+    assertSplit(header + "\n" + row + "\n", "tz=Europe/Berlin");
+  }
+
   @Test
   void orThoseOfATimeInSeconds() {
     assertSplit(
@@ -93,6 +109,8 @@ class SavedFilesTest {
           """
           sensor,lat,lon,time,value | a,52.5,13.4,2026-01-05 08:00:00,250
           time,sensor,lat,lon,value | 2026-01-05 08:00:00,17,52.5,13.4,47.5
+          time,sensor,lat,lon,value,note | 2026-01-05 08:00:00,17B,52.5,13.4,47.5,3
+          sensor,time,satellites,lon,lat,value | a,1767600000000,7,139.7,35.6,47.5
           sensor,time,route,trip,lat,lon,value | a,1767600000000,3,5,52.5,13.4,47.5
           sensor,time,route,trip,lat,lon,value,note | a,1767600000000,3,5,52.5,13.4,47.5,ok
           row,sensor,time,lat,lon,value,note | 1,17,1767600000000,52.5,13.4,47.5,3
@@ -103,11 +121,26 @@ class SavedFilesTest {
     assertEquals(withHeading(sound, "tz=UTC"), withHeading(sound + ",\n", "tz=UTC"));
   }
 
-  /** Expected to fail, so it counts as skipped. It fails once the promise holds. */
+  @Test
+  void soMayOneWhoseWholeValueFollowsATimeInSeconds() {
+    String sound = "sensor,time,value,lat,lon\na,1767600000,47,52.5,13.4";
+    assertEquals(withHeading(sound, "time_unit=s"), withHeading(sound + ",\n", "time_unit=s"));
+  }
+
   @Test
   void aCommaInTextShiftsNoRow() {
-    String split =
-        "sensor,time,place,height,lat,lon,value,note\na,1767600000000,Ulm, west,34.2,52.5,13.4,47.5,\n";
+    expectToLoadWrongly(
+        "sensor,time,place,height,lat,lon,value,note\na,1767600000000,Ulm, west,34.2,52.5,13.4,47.5,\n");
+  }
+
+  @Test
+  void aSplitNumberShiftsNoRowThatLacksItsValue() {
+    expectToLoadWrongly(
+        "sensor,time,accuracy,height,lat,lon,value,note\na,1767600000000,3,5,34.2,52.5,13.4,NA,\n");
+  }
+
+  /** The test is expected to fail, so it counts as skipped. It fails once the promise holds. */
+  private static void expectToLoadWrongly(String split) {
     assertThrows(
         AssertionError.class,
         () -> assertThrows(BadInputException.class, () -> read(CSV, split)),
