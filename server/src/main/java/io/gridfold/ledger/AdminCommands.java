@@ -191,9 +191,11 @@ public final class AdminCommands {
    * round, that is one of a history which was lost, and it dates nothing.
    */
   public boolean isAheadOfDeletion(String dataset, Sending sending) {
-    return sending.namesCut()
-        && sending.adminCut() > context.view().cut()
-        && reopenings.has(dataset);
+    return isAhead(sending) && reopenings.has(dataset);
+  }
+
+  private boolean isAhead(Sending sending) {
+    return sending.namesCut() && sending.adminCut() > context.view().cut();
   }
 
   public static Refusal aheadOfDeletion() {
@@ -404,8 +406,17 @@ public final class AdminCommands {
   /** See {@link Changes#claimQuantity}. Nothing is kept or refused until every node is upgraded. */
   public void claimQuantity(
       String name, String measured, Sending sending, CompletableFuture<Long> done) {
+    if (isAhead(sending)) {
+      // Its client may know of a deletion that this node's map lacks.
+      whenFresh(done, () -> claim(name, measured, sending, done));
+    } else {
+      claim(name, measured, sending, done);
+    }
+  }
+
+  private void claim(String name, String measured, Sending sending, CompletableFuture<Long> done) {
     String quantity = trials.claimOf(name, measured);
-    // A deletion outdates the write. A guess that has just yielded holds until this node hears so.
+    // A later deletion outdates the write. A guess that has yielded holds until this node hears so.
     if (hasQuantity(name, quantity)) {
       done.complete(context.view().cut());
       return;

@@ -152,6 +152,40 @@ class QuantityClaimsTest {
   }
 
   @Test
+  void soDoesOneAtANodeThatHasYetToHearOfADeletion() {
+    deleteUnheard();
+    await(writeAsTheNodeHearsAgain("cars")).join();
+    assertTrue(
+        await(other.write("fleet", Tags.NONE, "coolant", row())).isCompletedExceptionally(),
+        "a second quantity is taken");
+    await(other.write("fleet", Tags.NONE, "cars", row())).join();
+  }
+
+  @Test
+  void andItIsRefusedIfAnotherQuantityHasMadeTheDatasetAgain() {
+    deleteUnheard();
+    await(naming(other).claimQuantity("fleet", "coolant")).join();
+    assertRefused(writeAsTheNodeHearsAgain("cars"));
+  }
+
+  /** Leaves {@link #one} deaf, with a dataset of cars that {@link #other} has deleted. */
+  private void deleteUnheard() {
+    await(one.write("fleet", Tags.NONE, "cars", row())).join();
+    await(one.write("fleet", Tags.NONE, "cars", row())).join();
+    world.runFor(SECONDS);
+    Member deaf = rig.health().inLedger("member").getFirst();
+    world.network().setFilter((_, to, _) -> to != deaf.host());
+    await(naming(other).delete("fleet")).join();
+  }
+
+  private CompletableFuture<?> writeAsTheNodeHearsAgain(String quantity) {
+    var write = one.sentAfter(other.adminCut()).write("fleet", Tags.NONE, quantity, row());
+    world.runFor(SECONDS / 10);
+    world.network().setFilter((_, _, _) -> true);
+    return write;
+  }
+
+  @Test
   void aWriteThatIsRefusedAsTooLargeClaimsNothing() {
     Member small = rig.health().inLedger("member").getLast();
     small.resize(Settings.standard(36 << 20));
