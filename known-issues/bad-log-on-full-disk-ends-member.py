@@ -6,38 +6,19 @@ The control leaves the bad sector out, and --room the full disk.
 With --inodes the disk also has no inode left.
 Needs root and cc.
 """
-import os
-import subprocess
 import sys
 import time
 
 from harness.cluster import Cluster
 from harness.histories import count, write
+from harness.sectors import allow_bad_sector, spoil
 from harness.trial import CONTROL, Verdict, repeat, require, run, until
-
-BAD_SECTOR = r"""
-#define _GNU_SOURCE
-#include <errno.h>
-#include <stdlib.h>
-#include <sys/stat.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-/* The size of the file $BAD_INODE is the number of the inode that cannot be read. */
-ssize_t pread64(int fd, void *into, size_t bytes, off64_t at) {
-  struct stat file, bad, disk;
-  if (!stat(getenv("BAD_INODE"), &bad) && !stat(getenv("BAD_DISK"), &disk) && !fstat(fd, &file)
-      && file.st_dev == disk.st_dev && file.st_ino == bad.st_size) return errno = EIO, -1;
-  return syscall(SYS_pread64, fd, into, bytes, at);
-}
-"""
 
 
 def trial() -> Verdict:
     cluster = Cluster("abc", "512m", ["reserve-bytes=16m"])
     a, _, c = cluster.nodes
-    library, bad = cluster.folder / "bad.so", cluster.folder / "bad-inode"
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=BAD_SECTOR, text=True, check=True)
-    c.prefix = ["env", f"LD_PRELOAD={library}", f"BAD_INODE={bad}", f"BAD_DISK={c.disk}"]
+    allow_bad_sector(c)
     c.mount_small_disk("96m,nr_inodes=300")
     cluster.start()
     due = write(a, 5)
@@ -61,8 +42,7 @@ def trial() -> Verdict:
             due += write(a, 1)
         require("a member with no room for its log", lambda: "takes no part in the ledger" in c.log.read_text(), 0)
     if not CONTROL:
-        bad.touch()
-        os.truncate(bad, (c.dir / "ledger/log").stat().st_ino)
+        spoil(c, "ledger/log")
     exits: list[int] = []
     while len(exits) < 4 and until(lambda: not c.alive(), 15):
         exits.append(c.process.returncode)

@@ -8,6 +8,7 @@ import io.gridfold.env.FileCheck;
 import io.gridfold.env.FileRange;
 import io.gridfold.env.StoredBody;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -63,7 +64,6 @@ final class FrameFile {
   }
 
   private final Disk disk;
-  private final String folder;
   private final String name;
   private final String path;
 
@@ -81,7 +81,6 @@ final class FrameFile {
 
   FrameFile(Disk disk, String folder, String name) {
     this.disk = disk;
-    this.folder = folder;
     this.name = name;
     path = folder + "/" + name;
   }
@@ -89,9 +88,11 @@ final class FrameFile {
   /**
    * Hands on the bodies of the frames up to the first bad one. Returns the damage, or null if there
    * is no bad one, or it may only be torn.
+   *
+   * @param names those in its folder
    */
-  @Nullable DamagedFileException read(Consumer<FileRange> bodies) {
-    if (!disk.list(folder).contains(name)) {
+  @Nullable DamagedFileException read(List<String> names, Consumer<FileRange> bodies) {
+    if (!names.contains(name)) {
       return null;
     }
     forget();

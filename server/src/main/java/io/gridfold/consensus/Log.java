@@ -50,7 +50,16 @@ final class Log {
 
   /** Reads the disk. The founders count only if it names none. */
   Log(Disk disk, Voucher left, List<NodeId> founders) {
-    file = new RaftLogFile(disk);
+    this(new RaftLogFile(disk, RaftLogFile.LOG), left, founders);
+  }
+
+  /** Reads the log that was {@link RaftLogFile#KEPT}. No member may run on it. */
+  static Log kept(Disk disk) {
+    return new Log(new RaftLogFile(disk, RaftLogFile.KEPT), Voucher.onHeap(), List.of());
+  }
+
+  private Log(RaftLogFile file, Voucher left, List<NodeId> founders) {
+    this.file = file;
     standing = new Standing(founders, 0, null, Group.founding(founders), true);
     for (Frame frame : file.read()) {
       if (frame.standing() != null) {
@@ -238,6 +247,9 @@ final class Log {
   void sync(FrameFile.@Nullable Begun begun) {
     if (!replaceFile && !standingChanged && changedFromIndex == CLEAN) {
       return;
+    }
+    if (lastIndex() > 0) {
+      file.dropKept();
     }
     voucher.beforeSync(mark());
     if (replaceFile || file.appendedBytes() > MAX_APPENDED_BYTES) {

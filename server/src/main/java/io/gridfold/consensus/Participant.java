@@ -290,6 +290,7 @@ final class Participant implements Consensus {
     try {
       log.know(committed, log.standing().blank());
       log.sync();
+      log.file().dropKept();
       known = committed;
       return true;
     } catch (DiskFullException _) {

@@ -28,7 +28,13 @@ final class RaftLogFile {
   static final String LOG = "log";
   static final String REACH = "reach";
 
-  /** An empty file, which says that a start could not read the log. */
+  /**
+   * A log that could not be read. The error may pass, and it may be among the last, so it is kept
+   * for as long as {@code log} has no entry.
+   */
+  static final String KEPT = "log-unreadable";
+
+  /** An empty file, which says that a member could not read the log. */
   private static final String UNREADABLE = "unreadable";
 
   /** A file by which an operator says, for one start, that an old log is the wanted one. */
@@ -70,22 +76,63 @@ final class RaftLogFile {
   private @Nullable DamagedFileException damage;
   private @Nullable DamagedFileException readError;
 
-  RaftLogFile(Disk disk) {
+  /** Whether there is a {@link #KEPT} log, as far as this has read and written. */
+  private boolean keeping;
+
+  /** The name is {@link #LOG}, or {@link #KEPT} for one that is only read. */
+  RaftLogFile(Disk disk, String name) {
     this.disk = disk;
-    log = new FrameFile(disk, FOLDER, LOG);
+    log = new FrameFile(disk, FOLDER, name);
     reach = new FrameFile(disk, FOLDER, REACH);
   }
 
-  /** Reads the frames up to the first bad one. */
+  /** Reads the frames up to the first bad one. A file that cannot be read gives none. */
   List<Frame> read() {
+    List<String> names = disk.list(FOLDER);
+    keeping = names.contains(KEPT);
     var frames = new ArrayList<Frame>();
     try {
-      damage = log.read(body -> frames.add(Stored.decode(body, Frame.class)));
+      damage = log.read(names, body -> frames.add(Stored.decode(body, Frame.class)));
     } catch (DamagedFileException unreadable) {
       damage = unreadable;
       readError = unreadable;
+      return List.of();
+    }
+    if (keeping && damage == null && frames.isEmpty()) {
+      damage =
+          new DamagedFileException(
+              FOLDER + "/" + LOG, "it could not be read, and is kept as " + FOLDER + "/" + KEPT);
     }
     return frames;
+  }
+
+  boolean isKeeping() {
+    return keeping;
+  }
+
+  /** Moves the log out of a member's sight. If one is kept already, this one has no entry. */
+  static void keep(Disk disk) {
+    List<String> names = disk.list(FOLDER);
+    if (names.contains(KEPT)) {
+      disk.delete(FOLDER + "/" + LOG);
+    } else if (names.contains(LOG)) {
+      disk.rename(FOLDER + "/" + LOG, FOLDER + "/" + KEPT);
+    }
+    disk.syncFolder(FOLDER);
+  }
+
+  /** Makes the kept log the log again. To a member that is an old disk. */
+  static void takeBack(Disk disk) {
+    disk.rename(FOLDER + "/" + KEPT, FOLDER + "/" + LOG);
+    disk.syncFolder(FOLDER);
+  }
+
+  /** Call it once a leader has shown that the group goes on without the kept log. */
+  void dropKept() {
+    if (keeping) {
+      delete(KEPT);
+      keeping = false;
+    }
   }
 
   /** What {@link #read} stopped at, unless that was the end or may be a torn tail. */
@@ -106,13 +153,9 @@ final class RaftLogFile {
     if (readError == null) {
       forgetReadErrors();
     } else if (!disk.list(FOLDER).contains(UNREADABLE)) {
-      markUnreadable(disk);
+      AtomicFile.write(disk, FOLDER + "/" + UNREADABLE, new byte[0]);
       throw readError;
     }
-  }
-
-  static void markUnreadable(Disk disk) {
-    AtomicFile.write(disk, FOLDER + "/" + UNREADABLE, new byte[0]);
   }
 
   private void forgetReadErrors() {
@@ -153,6 +196,7 @@ final class RaftLogFile {
   long readReach() {
     var last = new MutableLong();
     reach.read(
+        disk.list(FOLDER),
         body -> last.set((long) body.readInt() << 32 | Integer.toUnsignedLong(body.readInt())));
     return last.get();
   }
@@ -178,6 +222,11 @@ final class RaftLogFile {
   void replace(Frame whole, FrameFile.@Nullable Begun begun) {
     close();
     reaching = false;
+    if (readError != null) {
+      keep(disk);
+      keeping = true;
+      forgetReadErrors();
+    }
     if (begun == null
         || !log.replace(
             begun,
@@ -186,9 +235,6 @@ final class RaftLogFile {
     }
     firstFrameBytes = log.size();
     spendTrust();
-    if (readError != null) {
-      forgetReadErrors();
-    }
   }
 
   /** Durably adds a change. */

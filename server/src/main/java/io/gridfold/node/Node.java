@@ -39,7 +39,7 @@ public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   /**
-   * How long a start waits for a log that it cannot read, before that counts as lost. An error that
+   * How long a start waits for a log that it cannot read, before it goes on without. An error that
    * passes may hit every member at once.
    */
   private static final int REREAD_SECONDS = 10;
@@ -129,8 +129,11 @@ public final class Node {
       if (failedReads < REREAD_SECONDS) {
         return null;
       }
-      StoredLog.markUnreadable(env.disk());
+      LOG.error(
+          "{}. This node goes on without it. If the ledger finds no leader, restart the node once the file can be read.",
+          error.getMessage());
     }
+    log.handToMember(env.disk());
     return log;
   }
 

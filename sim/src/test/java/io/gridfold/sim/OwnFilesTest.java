@@ -37,6 +37,16 @@ final class OwnFilesTest {
   }
 
   @Test
+  void aStartOutlivesABadSectorInTheReachOfItsTimeAlone() {
+    node.host().crash();
+    node.host()
+        .disk()
+        .rollBack("ledger/reach", new ForkScene(1, 1).nodes.getFirst().host().disk().snapshot());
+    node.host().disk().makeUnreadable("ledger/reach");
+    assertStaysUp();
+  }
+
+  @Test
   @ExpectedToFail(EXITS)
   void aStartOutlivesAFolderOfAnotherFork() {
     putInFromATrial(".*", 0);

@@ -5,12 +5,18 @@ import static io.gridfold.sim.ForkScene.LIVE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.gridfold.sim.cluster.Member;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A start that cannot read the ledger's log waits before it gives that up. */
+/** A start that cannot read the ledger's log waits before it goes on, and keeps the file. */
 final class UnreadableLogTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
@@ -31,7 +37,7 @@ final class UnreadableLogTest {
     rebootWithTheError(node);
     scene.write(scene.nodes.getFirst(), LIVE);
     scene.health.await();
-    assertEquals(List.of(), ForkScene.paths(node, "ledger/unreadable"));
+    assertEquals(List.of(), ForkScene.paths(node, "ledger/.*unreadable"));
 
     scene.stop(scene.nodes.getFirst());
     scene.write(node, LIVE);
@@ -48,6 +54,71 @@ final class UnreadableLogTest {
     scene.assertNeverAnswers(node);
     endTheError(node);
     scene.assertServe(scene.nodes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+  void aLongErrorOnAMajorityCostsNoLog(int struck, boolean reboot) {
+    var scene = new ForkScene(1, 3);
+    List<Member> some = scene.nodes.subList(0, struck);
+    for (Member node : some) {
+      restart(node, reboot);
+      node.host().disk().makeUnreadable("ledger/log");
+    }
+    scene.world.runFor(20 * SECONDS);
+    // As a supervisor might, within the error.
+    some.forEach(node -> restart(node, reboot));
+    scene.world.runFor(20 * SECONDS);
+    some.forEach(UnreadableLogTest::endTheError);
+    some.forEach(node -> restart(node, reboot));
+    scene.assertServe(scene.nodes);
+    assertEquals(List.of(), scene.stops);
+  }
+
+  @Test
+  @ExpectedToFail("does not answer")
+  void aMajorityServesWithNoRestartOnceALongErrorHasPassed() {
+    var scene = new ForkScene(1, 3);
+    List<Member> two = scene.nodes.subList(0, 2);
+    two.forEach(UnreadableLogTest::rebootWithTheError);
+    scene.world.runFor(20 * SECONDS);
+    two.forEach(UnreadableLogTest::endTheError);
+    scene.assertServe(scene.nodes);
+  }
+
+  @Test
+  void aLogThatWasGivenUpStaysSoForThatStart() {
+    var scene = new ForkScene(1, 1);
+    Member node = scene.nodes.getFirst();
+    rebootWithTheError(node);
+    scene.world.runUntil(
+        () -> !ForkScene.paths(node, "ledger/.*unreadable").isEmpty(), 30 * SECONDS);
+    long starts = node.host().starts();
+    endTheError(node);
+    scene.assertServe(scene.nodes);
+    assertEquals(starts + 1, node.host().starts(), "it ran on a log that its start had not seen");
+  }
+
+  @Test
+  void aKeptLogIsSalvaged(@TempDir Path dir) throws IOException {
+    var scene = new ForkScene(1, 1);
+    Member node = scene.nodes.getFirst();
+    rebootWithTheError(node);
+    scene.world.runFor(15 * SECONDS);
+    scene.stop(node);
+    endTheError(node);
+    var losses = new ArrayList<String>();
+    assertEquals(
+        Map.of("d", scene.due), ForkScene.salvage(List.of(ForkScene.save(node, dir)), losses));
+    assertEquals(List.of(), losses);
+  }
+
+  private static void restart(Member node, boolean reboot) {
+    if (reboot) {
+      node.host().reboot();
+    } else {
+      node.host().crash();
+    }
   }
 
   private static void rebootWithTheError(Member node) {
