@@ -12,7 +12,7 @@ After 10 s it leaves the mark that the first start left, and goes on just as the
 
 Waiting in the member was the other way. By then the node has taken its folder for empty, so it would run without those guards even if the error passed.
 
-**Cost.** A start that meets such an error takes up to 10 s longer. An error that lasts longer than that on two members, on disks that take writes meanwhile, counts as two lost disks. It now does so without a supervisor too.
+**Cost.** A start that meets such an error takes up to 10 s longer. An error that lasts longer than that on two members, on disks that take writes meanwhile, counts as two lost disks. It did so without a supervisor too, until [the file was kept](passing-read-error-destroys-two-logs.md).
 
 **What is left.** An error that begins between the start's read and the member's, a moment later, still ends that start. The next one repairs it.
 
