@@ -17,3 +17,19 @@ After the second fixes, the runs of either release differed more than the releas
 | --- | --- | --- | --- | --- |
 | 0.5.0 | 41; 78; 62 | 16.3; 16.0; 14.0 | 77; 81; 61 | 2.63; 3.70; 3.11 |
 | the second fixes (6ca616c4) | 55; 51; 74 | 15.9; 15.0; 12.0 | 61; 154; 46 | 3.67; 2.55; 3.15 |
+
+## In overload
+
+At four times the load for the cores, both releases collapse. **0.5.1 answers more queries, and stores about a third fewer rows.** The generator was late in nearly every run, so the figures are rough.
+
+    bin/gridfold bench --cores=0-1,2-3,4-5 --load-cores=12-19 --memory=6g --scale=2 --preload=0s --warm-up=45s --duration=20s --seed=7
+
+| | queries answered, of 4,000 a second | thousand rows stored, of 800 a second |
+| --- | --- | --- |
+| 0.5.0; a third run gave no figures in time | 123; 450 | 838; 1,040 |
+| 07ccea4e | 1,510; 1,130; 913 | 501; 404; 794 |
+| 0.5.0, two clusters side by side; two more gave no figures in time | 148, 133; 166, 302 | 614, 593; 705, 1,040 |
+| 29ed7b17, likewise; one more gave none | 7; 560, 757; 2,410, 1,240 | 440; 480, 535; 504, 530 |
+
+No checked answer was wrong. **In the third run of 07ccea4e, one node's port refused connections at the end,** so that node had probably exited. Its log was not kept.
+Nine further whole runs of 0.5.1, and seven that were cut short, kept their logs. No node ended in them.

@@ -40,7 +40,7 @@ The [lasting collapses at four times the load](../getting-into-four-times-the-lo
 
 **A short form collapses on real nodes, with memory to spare.** Three cold nodes of two cores got `bench --memory=6g --scale=2 --preload=0s --warm-up=60s --seed=7`. Nearly every query was missed, most with no reply and not 429, and so they were on 915fcda0.
 Alternating runs on a quiet machine, with `--warm-up=45s --duration=20s`, show that **the fixes move this collapse from the queries to the feed.** Neither build holds the load, and the generator was late in every run.
-One more run of each gave no figures in time. The builds also differ by [the fix for stopped folding](stopped-folding-stops-the-feed.md), and which fix does this is not traced. The runs were not repeated after the undoing.
+One more run of each gave no figures in time. The builds also differ by [the fix for stopped folding](stopped-folding-stops-the-feed.md), and which fix does this is not traced. [It is still so after the undoing](../what-the-fixes-of-0.5.1-cost.md#in-overload), which leaves the fix for stopped folding as the suspect.
 
 | | queries answered, of 4,000 a second | rows stored, of 800,000 a second | attempts to write refused |
 | --- | --- | --- | --- |
