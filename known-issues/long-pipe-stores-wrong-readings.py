@@ -1,9 +1,8 @@
-"""A GeoJSON collection names a foreign `crs` after its features, and comes through a pipe. It has more rows than can wait in memory.
+"""A GeoJSON collection names a foreign `crs` after its features, and comes through a pipe. It has rows for several requests.
 
 `import` must store none of them. In the control it gets the file's name.
 """
 import json
-import os
 import subprocess
 
 from harness.backups import lone
@@ -21,7 +20,7 @@ def trial() -> Verdict:
     node.must("PUT", "/v1/datasets/speed")
     done = subprocess.run([GRIDFOLD, "import", "--dataset=speed", "--parallel=1", f"--url=http://{node.host}:{PORT}",
                            str(file) if CONTROL else "-"],
-                          input=file.read_text(), capture_output=True, text=True, env=os.environ | {"GRIDFOLD_JAVA_OPTS": "-Xmx64m"})
+                          input=file.read_text(), capture_output=True, text=True)
     if "is not WGS 84" not in done.stderr:
         raise NoTrial(f"import exited with {done.returncode}: {done.stderr}")
     stored = node.must("GET", "/v1/datasets/speed/aggregate").json()["windows"][0]["count"]

@@ -18,5 +18,14 @@ FRAME = pd.DataFrame({
 })
 fastparquet.write("fastparquet-snappy.parquet", FRAME, compression="SNAPPY")
 fastparquet.write("fastparquet-plain.parquet", FRAME.astype({"sensor": "category"}), has_nulls=["value"], row_group_offsets=8)
+
+PAIR = pd.DataFrame({"sensor": ["a", "b"], "time": pd.to_datetime([1767600000000] * 2, unit="ms", utc=True),
+                     "lat": 52.5, "lon": 13.25, "value": 1.0})
+for name, engine in (("appended", "pyarrow"), ("appended-control", "fastparquet")):
+    PAIR.to_parquet(f"fastparquet-{name}.parquet", engine=engine)
+    PAIR.assign(sensor=["c", "d"]).to_parquet(f"fastparquet-{name}.parquet", engine="fastparquet", append=True)
+PAIR[:0].to_parquet("fastparquet-empty.parquet", engine="fastparquet")
+PAIR[:0].to_parquet("fastparquet-empty-control.parquet", engine="pyarrow")
+
 fastparquet.writer.DATAPAGE_VERSION = 2
 fastparquet.write("fastparquet-second.parquet", FRAME, compression="ZSTD")

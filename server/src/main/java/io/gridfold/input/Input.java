@@ -139,11 +139,6 @@ public final class Input {
     sink.accept(batches.current());
   }
 
-  /** Whether GeoJSON that starts so has a feature on its first line, and so is no collection. */
-  public static boolean startsWithFeatureLine(byte[] head) throws IOException {
-    return JsonInput.startsWithFeatureLine(head);
-  }
-
   private static void read(
       InputFormat format,
       InputOptions options,

@@ -111,11 +111,6 @@ final class ImportReader {
     return gzipped || format == InputFormat.GEOJSON;
   }
 
-  /** Whether it is plain GeoJSON that opens with features which stand alone, as a feed's do. */
-  boolean opensWithLoneFeatures() throws IOException {
-    return !gzipped && Input.startsWithFeatureLine(Sources.peek(in, OPENING_BYTES));
-  }
-
   /** Uses the input up, and fails unless it gets to an end that voids no row. */
   void requireSoundEnd() throws IOException {
     if (format == InputFormat.GEOJSON) {

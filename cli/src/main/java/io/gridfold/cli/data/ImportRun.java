@@ -25,9 +25,6 @@ import java.util.function.LongSupplier;
 final class ImportRun {
   private static final int FILES_AT_ONCE = 4;
 
-  /** The most of one pipe's rows that wait for its end. All pipes together get a quarter. */
-  private static final long PIPE_BYTES = Runtime.getRuntime().maxMemory() / 4 / FILES_AT_ONCE;
-
   private interface Step {
     void run() throws IOException;
   }
@@ -186,22 +183,17 @@ final class ImportRun {
     }
   }
 
+  /** A pipe may be a feed with no end, so its rows go on before that end can prove them. */
   private void readPipe(ImportReader reader, Consumer<Parsed> listener, Consumer<Rows> send)
       throws IOException {
-    if (!reader.endCanVoidRows()) {
-      reader.read(listener, send);
-      return;
-    }
-    var unproven = new UnprovenRows(reader.opensWithLoneFeatures() ? 0 : PIPE_BYTES, send);
     try {
-      reader.read(listener, unproven);
+      reader.read(listener, send);
     } catch (BadInputException | IOException e) {
-      if (unproven.someWentOn()) {
+      if (reader.endCanVoidRows()) {
         sentUnproven = true;
       }
       throw e;
     }
-    unproven.release();
   }
 
   /** What to tell a user whose import has failed after it sent some rows. */

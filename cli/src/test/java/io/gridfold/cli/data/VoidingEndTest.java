@@ -9,15 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.FastGzip;
 import io.gridfold.input.InputOptions;
-import io.gridfold.reading.Rows;
-import io.gridfold.reading.RowsBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -25,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An import sends no row that the end of its input then shows to be wrong. */
+/** An import sends no row that its file's end then shows to be wrong. A pipe's cannot wait. */
 class VoidingEndTest {
   private static final int ROWS = 2 * Uploader.BATCH_ROWS + 1;
   private static final String FEATURE =
@@ -36,35 +33,37 @@ class VoidingEndTest {
   private ImportRun run;
   @TempDir private Path dir;
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aCrsAfterTheFeaturesHoldsForThem(boolean piped) throws IOException {
-    refused(collection(FEATURE, 4301), piped, "is not WGS 84");
+  @Test
+  void aCrsAfterTheFeaturesHoldsForThem() throws IOException {
+    refused(collection(FEATURE, 4301), false, "is not WGS 84");
     assertEquals(0, sent.get());
-    load(collection(FEATURE, 4326), piped);
+    load(collection(FEATURE, 4326), false);
+    assertEquals(ROWS, sent.get());
+  }
+
+  @Test
+  void aBadRowDoesNotHideThatCrs() {
+    refused(collection("7", 4301), false, "must be a JSON object");
+    assertEquals(0, sent.get());
+  }
+
+  @Test
+  void gzipMustMatchItsChecksum() throws IOException {
+    refused(damaged(gzip()), false, "GZIP");
+    assertEquals(0, sent.get());
+    load(gzip(), false);
     assertEquals(ROWS, sent.get());
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aBadRowDoesNotHideThatCrs(boolean piped) {
-    refused(collection("7", 4301), piped, "must be a JSON object");
-    assertEquals(0, sent.get());
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void gzipMustMatchItsChecksum(boolean piped) throws IOException {
-    var out = new ByteArrayOutputStream();
-    try (var gzip = new FastGzip(out)) {
-      gzip.write(Samples.csv(0, ROWS).getBytes(UTF_8));
-    }
-    byte[] damaged = out.toByteArray();
-    damaged[damaged.length - Long.BYTES] ^= 1;
-    refused(damaged, piped, "GZIP");
-    assertEquals(0, sent.get());
-    load(out.toByteArray(), piped);
-    assertEquals(ROWS, sent.get());
+  void aFeedOfWholePartsDoesNotWaitForItsEndNorIsCalledSafe(boolean gzipped) throws IOException {
+    var feed = new ByteArrayOutputStream();
+    feed.write(gzipped ? gzip() : collection(FEATURE, 4326));
+    feed.write(gzipped ? damaged(gzip()) : collection(FEATURE, 4301));
+    refused(feed.toByteArray(), true, gzipped ? "GZIP" : "is not WGS 84");
+    assertTrue(sent.get() >= ROWS, sent + " rows were sent");
+    assertFalse(run.earlierRowsNote().contains("safe"), run.earlierRowsNote());
   }
 
   @Test
@@ -75,17 +74,17 @@ class VoidingEndTest {
     assertFalse(run.earlierRowsNote().contains("safe"), run.earlierRowsNote());
   }
 
-  @Test
-  void aPipesRowsWaitOnlyUpToTheLimit() {
-    var one = new RowsBuilder(1);
-    one.add("a", 0, 0, 0, 0);
-    Rows rows = one.build();
-    var out = new ArrayList<Rows>();
-    var unproven = new UnprovenRows(2L * rows.heapBytes(), out::add);
-    for (int expected : new int[] {0, 0, 3, 4}) {
-      unproven.accept(rows);
-      assertEquals(expected, out.size());
+  private static byte[] gzip() throws IOException {
+    var out = new ByteArrayOutputStream();
+    try (var gzip = new FastGzip(out)) {
+      gzip.write(Samples.csv(0, ROWS).getBytes(UTF_8));
     }
+    return out.toByteArray();
+  }
+
+  private static byte[] damaged(byte[] gzip) {
+    gzip[gzip.length - Long.BYTES] ^= 1;
+    return gzip;
   }
 
   private static byte[] collection(String last, int epsg) {
