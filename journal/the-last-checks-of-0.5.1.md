@@ -28,7 +28,7 @@ On 07ccea4e, twice each:
 - The built archive did the main job outside the checkout, and the README's `demo`, `local` and `curl` lines worked from a fresh clone.
 
 Once each, over 60 losses of unsynced writes amid growth, drains, backups, restores, `recover` and full disks lost nothing. Nor did 40 in a lone node's first start on 0.5.1, or 39 cuts and kills amid backups.
-The checkers of this section were not shown a planted error.
+The checkers of this section were not shown a planted error. The upgrade and the earlier releases' data passed again on 8503dba6.
 
 ## The load scripts
 
@@ -54,6 +54,7 @@ Independent checks read these changes.
 | `WriteBudgetTest`, `PairTest` and a case of `LoadShedderTest` | [The old forms were wrong](tests-that-proved-too-little.md), and the new ones are as strict as is safe |
 | two cases of `ArchiveTest` | They were narrower, so `RepeatedRestoreIT` gained their sequence |
 | `fastparquet-is-called-damaged` | Narrower than the find, so the rest is a known issue |
+| three cases of `LostBackupsTest` | Two are as strict. The third had stopped checking a plain restore, so it now checks what holds, and `soAreLostIncrements` is expected to fail on the rest |
 | the map's declaration and deletion | They no longer retry, so a node that stalls for over 1.5 s would fail them |
 
 ## Leads
@@ -61,5 +62,4 @@ Independent checks read these changes.
 - At four times the load for the cores, [a node once stopped listening](what-the-fixes-of-0.5.1-cost.md#in-overload).
 - `CrashLoop` seems to begin its count again with each leader, as [the clock of giving up](bugs/elections-put-off-a-repair.md) does.
 - `FolderStore` syncs a repository's parent folder only in the run that makes it.
-- Four gzipped pipes at once ran an `import` with 56 MB of heap out of memory, while it still held their rows back.
 - If fastparquet's file needs a temporary folder and there is none, the message is only a path.

@@ -54,6 +54,10 @@ public final class BackupRun {
   private final Consumer<String> notes;
   private final int number;
   private final Manifest base;
+
+  /** How far the last backup has brought its series, and any lost ones after it. */
+  private final List<Moment> reached;
+
   private final Fetcher fetcher;
 
   public BackupRun(Repository repository, Source source, String cluster, Consumer<String> notes)
@@ -74,7 +78,17 @@ public final class BackupRun {
           e);
     }
     base = lost.addTo(last, notes);
+    reached = Stream.concat(Stream.of(last.moment()), continued(last, base)).toList();
     fetcher = new Fetcher(repository, source, cluster, number, notes);
+  }
+
+  private static Stream<Moment> continued(Manifest last, Manifest withLost) {
+    var before = new HashMap<String, Moment>();
+    last.series().forEach(one -> before.put(one.id(), one.source().at()));
+    return withLost.series().stream()
+        .filter(one -> before.containsKey(one.id()))
+        .filter(one -> !one.source().at().equals(before.get(one.id())))
+        .map(one -> one.source().at());
   }
 
   /** Any thread may ask. */
@@ -126,7 +140,9 @@ public final class BackupRun {
     var older = new Lineage(repository, base, before, notes);
     var consent = new Consent(operator, base, order, older, before, now.toEpochMilli());
 
-    boolean follows = base.cluster().equals(cluster) && base.moment().leadsTo(before.catalog);
+    boolean follows =
+        base.cluster().equals(cluster)
+            && reached.stream().allMatch(moment -> moment.leadsTo(before.catalog));
     if (base.number() > 0 && !follows) {
       notes.accept(
           "The last backup is not of this cluster's history, so this one is full. The older readings stay.");

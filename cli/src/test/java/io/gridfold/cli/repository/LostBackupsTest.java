@@ -36,11 +36,11 @@ class LostBackupsTest extends BackupRig {
   @CsvSource({"1,true", "1,false", "2,true", "2,false"})
   void aNewClusterKeepsTheirReadingsForGood(int lost, boolean hasNotes) throws IOException {
     cluster.declare("speed", "class:car");
-    cluster.write("speed", 3);
+    Reading first = cluster.write("speed", 3);
     backUp(0);
+    List<Reading> newestOnes = List.of();
     for (int i = 0; i < lost; i++) {
-      cluster.write("speed", 2);
-      cluster.write("speed", 1);
+      newestOnes = List.of(cluster.write("speed", 2), cluster.write("speed", 1));
       backUp(0);
     }
     Map<Reading, Set<String>> all = cluster.readings();
@@ -54,9 +54,28 @@ class LostBackupsTest extends BackupRig {
     }
     assertEquals(all.keySet(), kept());
     assertEquals(all.size(), newest().objects().mapToLong(HourObject::rows).sum());
+    assertEquals(all.get(first), restorable().get(first));
+    for (Reading one : hasNotes ? newestOnes : List.<Reading>of()) {
+      assertEquals(all.get(one), restorable().get(one));
+    }
     if (lost == 1 && hasNotes) {
       assertEquals(all, restorable());
     }
+  }
+
+  @Test
+  void aBackupOfFoldersFromBeforeTheLostOneIsFull() throws IOException {
+    cluster.write("speed", 5);
+    backUp(0);
+    MadeUpCluster older = cluster.copy();
+    cluster.write("speed", 3);
+    backUp(0);
+    loseAfter(1, true);
+    cluster = older;
+    cluster.write("speed", 1);
+    backUp(0);
+    assertEquals(
+        2, newest().series().getLast().objects().stream().mapToLong(HourObject::rows).sum());
   }
 
   @Test

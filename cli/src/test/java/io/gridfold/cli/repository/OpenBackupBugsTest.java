@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Its tests are expected to fail, so they count as skipped. */
 class OpenBackupBugsTest extends BackupRig {
@@ -40,6 +42,21 @@ class OpenBackupBugsTest extends BackupRig {
     backUp(0);
     var all = cluster.readings();
     loseAfter(0, false);
+    cluster = new MadeUpCluster();
+    backUp(0);
+    expectToDiffer(all, restorable());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "2,true", "2,false"})
+  void soAreLostIncrements(int lost, boolean hasNotes) throws IOException {
+    cluster.declare("speed", "class:car");
+    for (int night = 0; night <= lost; night++) {
+      cluster.write("speed", 1);
+      backUp(0);
+    }
+    var all = cluster.readings();
+    loseAfter(1, hasNotes);
     cluster = new MadeUpCluster();
     backUp(0);
     expectToDiffer(all, restorable());
