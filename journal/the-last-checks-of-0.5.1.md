@@ -12,12 +12,13 @@ Each records what clients send and get back, and checks that with an oracle of i
 | 72ca14b9: four nodes of four cores and 8g, with default thresholds, at the full load for 14 minutes | one at a time: pauses, cuts, kills, hung syncs, emptied and rolled-back disks, damaged files, a wrong clock, a node given up, and a kill of all | 342 million readings. 1.55 million answers and 6,446 exports were exact, and 57 answers could only be bounded. An hour was regrouped |
 | 07ccea4e: three runs of 5 to 7 minutes, on about 100 nodes of 512m. One had default thresholds | 77, of whole machines and zones, many of them overlapping; joins and drains | 45 million readings. 50,819 answers and 7,385 exports were exact, and 1,702 answers bounded. 2,647 regroupings |
 | 07ccea4e: a small load under TLS and tokens, for 5.5 minutes | 21, with full disks, and ten disks emptied on the word of `--may-stop` | a million readings, 4,858 answers, 2,105 exports and 680 refusals of tokens |
+| 8b75d7f3: four nodes under a small load for 5 minutes, with seven backups | 24, with kills of all nodes | 1.8 million readings, 7,775 answers and 2,258 exports. Three backups were restored, and matched their cuts |
 
 At the full load, sound nodes got 1.43 million of the brief's queries, refused none, and took 127 ms at worst. Of 7,897 other queries, 11 for sensors or percentiles took over 200 ms, and 700 at worst.
 No write was refused there, but 252 took over 200 ms. Those counts leave out struck nodes until the cluster had healed, and so the 24 s after all were killed. One answer then took 5.6 s.
 On the small nodes, sound ones refused 144 writes in the first run, which was not traced.
 
-These records cannot see how many copies were on disk at an acknowledgement, or a true loss of power. They do not cover the later fixes of unreadable logs, lost backups, quantities and pipes.
+These records cannot see how many copies were on disk at an acknowledgement, or a true loss of power. Only the last, small one covers the later fixes of unreadable logs, quantities and pipes.
 
 ## The release
 
@@ -55,6 +56,7 @@ Independent checks read these changes.
 | two cases of `ArchiveTest` | They were narrower, so `RepeatedRestoreIT` gained their sequence |
 | `fastparquet-is-called-damaged` | Narrower than the find, so the rest is a known issue |
 | three cases of `LostBackupsTest` | Two are as strict. The third had stopped checking a plain restore, so it now checks what holds, and `soAreLostIncrements` is expected to fail on the rest |
+| `VoidingEndTest` | Narrower, since pipes no longer wait. `long-pipe-stores-wrong-readings` has one of its three piped cases. A damaged gzip pipe still stores wrong readings, and has no test |
 | the map's declaration and deletion | They no longer retry, so a node that stalls for over 1.5 s would fail them |
 
 ## Leads

@@ -18,6 +18,13 @@ After the second fixes, the runs of either release differed more than the releas
 | 0.5.0 | 41; 78; 62 | 16.3; 16.0; 14.0 | 77; 81; 61 | 2.63; 3.70; 3.11 |
 | the second fixes (6ca616c4) | 55; 51; 74 | 15.9; 15.0; 12.0 | 61; 154; 46 | 3.67; 2.55; 3.15 |
 
+The release's server, by the same command, took **5 to 11% more CPU** in each pair of runs, and its latencies were alike. None refused a request or gave a wrong answer.
+
+| | acknowledgements' p99, ms | queries' p99, ms | the slowest query | cores |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 62; 42; 47 | 14.5; 12.0; 8.8 | 94; 106; 37 | 2.70; 2.46; 2.35 |
+| 0.5.1 (8b75d7f3) | 40; 42; 39 | 14.1; 10.5; 10.4 | 104; 56; 66 | 2.84; 2.73; 2.55 |
+
 ## In overload
 
 At four times the load for the cores, both releases collapse. **0.5.1 answers more queries, and stores about a third fewer rows.** The generator was late in nearly every run, so the figures are rough.

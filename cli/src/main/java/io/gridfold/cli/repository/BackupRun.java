@@ -58,6 +58,9 @@ public final class BackupRun {
   /** How far the last backup has brought its series, and any lost ones after it. */
   private final List<Moment> reached;
 
+  /** Whether lost backups left a series of their own, which may lack the older readings. */
+  private final boolean hasPartialSeries;
+
   private final Fetcher fetcher;
 
   public BackupRun(Repository repository, Source source, String cluster, Consumer<String> notes)
@@ -79,7 +82,12 @@ public final class BackupRun {
     }
     base = lost.addTo(last, notes);
     reached = Stream.concat(Stream.of(last.moment()), continued(last, base)).toList();
+    hasPartialSeries = living(base) > living(last);
     fetcher = new Fetcher(repository, source, cluster, number, notes);
+  }
+
+  private static long living(Manifest manifest) {
+    return manifest.series().stream().filter(one -> !one.deleted()).count();
   }
 
   private static Stream<Moment> continued(Manifest last, Manifest withLost) {
@@ -147,7 +155,7 @@ public final class BackupRun {
       notes.accept(
           "The last backup is not of this cluster's history, so this one is full. The older readings stay.");
     }
-    boolean fetchesAll = order.full || !follows;
+    boolean fetchesAll = order.full || !follows || hasPartialSeries;
     Set<String> due =
         base.number() == 0 ? Set.of() : Scrub.aboutToLeave(base, before, order.keepMillis, now);
     Scrub scrub = scrub(base.objects().toList(), isThere, order, due);

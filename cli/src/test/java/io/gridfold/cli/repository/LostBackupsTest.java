@@ -79,6 +79,19 @@ class LostBackupsTest extends BackupRig {
   }
 
   @Test
+  void soIsOneAfterLostOnesThatContinueNoSeries() throws IOException {
+    for (int days = 5; days > 2; days--) {
+      cluster.write("speed", days);
+      backUp(0);
+    }
+    loseAfter(1, true);
+    cluster.write("speed", 1);
+    backUp(0);
+    assertEquals(
+        4, newest().series().getLast().objects().stream().map(HourObject::hour).distinct().count());
+  }
+
+  @Test
   void soItDoesIfTheOnlyBackupIsLost() throws IOException {
     Reading reading = cluster.write("speed", 1);
     backUp(0);

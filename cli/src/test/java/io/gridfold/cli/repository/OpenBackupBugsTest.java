@@ -59,7 +59,7 @@ class OpenBackupBugsTest extends BackupRig {
     loseAfter(1, hasNotes);
     cluster = new MadeUpCluster();
     backUp(0);
-    expectToDiffer(all, restorable());
+    expectToDiffer(all.keySet(), restorable().keySet());
   }
 
   @Test
