@@ -35,7 +35,7 @@ def trial() -> Verdict:
     command(new, "restore", repository, *(f"--series={one}" for one in newest))
     command(new, "restore", repository, "--dataset=speed", "--as=plain")
     found = held(new, "speed")
-    return found != saved, f"the cluster had {saved} readings; the newest series {newest} gives {found}, and all series {held(new, 'plain')}"
+    return found != saved, f"the node had {saved} readings; the newest series {newest} gives {found}, and all series {held(new, 'plain')}"
 
 
 run(trial)
