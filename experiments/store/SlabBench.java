@@ -1,5 +1,21 @@
 package io.gridfold.hot;
 
+import io.gridfold.hot.memory.BlockPool;
+import io.gridfold.hot.memory.Epochs;
+import io.gridfold.hot.search.SearchScratch;
+import io.gridfold.hot.slab.BuildScratch;
+import io.gridfold.hot.slab.Columns;
+import io.gridfold.hot.slab.HotShape;
+import io.gridfold.hot.slab.SensorIds;
+import io.gridfold.hot.slab.Slab;
+import io.gridfold.hot.slab.SlabWriter;
+import io.gridfold.hot.slab.Splits;
+import io.gridfold.hot.slab.ValueCode;
+import io.gridfold.hot.stored.SlabDirectory;
+import io.gridfold.hot.stored.SlabFile;
+import io.gridfold.hot.stored.SlabLoad;
+import io.gridfold.hot.stored.SlabVersion;
+import io.gridfold.hot.stored.StoredSlab;
 import io.gridfold.bench.workload.Query;
 import io.gridfold.bench.workload.QueryMix;
 import io.gridfold.bench.workload.Reading;
@@ -43,7 +59,7 @@ public final class SlabBench {
   final long origin;
   final Box tile;
   final HotShape shape = HotShape.of(HotShape.MOST_BIN_ROWS, 1L << 30);
-  final Readers readers = new Readers(new BlockPool(2L << 30));
+  final Epochs readers = new Epochs(new BlockPool(2L << 30));
   final Map<Long, Integer> codes = new HashMap<>();
   final RowsBuilder ids = new RowsBuilder(0);
   final List<Reading> kept = new ArrayList<>();

@@ -15,7 +15,7 @@ import io.gridfold.consensus.Group;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Stored;
 import io.gridfold.env.Wire;
-import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.map.ChunkKey;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -30,14 +30,14 @@ import org.junit.jupiter.api.Test;
 class StoredFormatTest {
   private static final Map<String, String> FILES =
       Map.of(
-          "io.gridfold.node.Identity", "identity",
-          "io.gridfold.node.FolderPart$Note", "note",
+          "io.gridfold.node.folder.Identity", "identity",
+          "io.gridfold.node.folder.FolderPart$Note", "note",
           "io.gridfold.identity.Start$Newest", "starts",
           "io.gridfold.store.Manifest", "manifest",
           "io.gridfold.intake.Chunk", "chunk",
           "io.gridfold.consensus.RaftLogFile$Frame", "raft",
-          "io.gridfold.ledger.Entry", "entry",
-          "io.gridfold.ledger.LedgerState$Image", "snapshot");
+          "io.gridfold.ledger.cut.Entry", "entry",
+          "io.gridfold.ledger.cut.LedgerState$Image", "snapshot");
 
   record LaterKey(int stream, long index, int filter) {}
 

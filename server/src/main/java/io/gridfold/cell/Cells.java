@@ -1,5 +1,8 @@
 package io.gridfold.cell;
 
+import io.gridfold.cell.codec.Image;
+import io.gridfold.cell.codec.Pairs;
+import io.gridfold.cell.codec.Prefetch;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Extent;

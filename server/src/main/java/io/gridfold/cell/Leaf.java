@@ -1,5 +1,9 @@
 package io.gridfold.cell;
 
+import io.gridfold.cell.codec.Ascending;
+import io.gridfold.cell.codec.Image;
+import io.gridfold.cell.codec.Planes;
+import io.gridfold.cell.codec.Prefetch;
 import io.gridfold.kernel.Kernels;
 import io.gridfold.region.Points;
 import io.gridfold.walk.Column;
@@ -12,7 +16,7 @@ import java.util.Arrays;
  * first use. Values count in steps of their common divisor, which follows their planes. The planes
  * of time hold only its low bits, and its high ones follow as {@link Ascending}. An overview's leaf
  * has one instant and no sensors, and its wider coordinate is so ordered and stored instead. Tags
- * are there only if the run has any. So are {@link Layers}, after a block with their size, if it
+ * are there only if the run has any. So are {@link RowCuts}, after a block with their size, if it
  * has several. One thread uses it at a time.
  */
 final class Leaf {
@@ -232,7 +236,7 @@ final class Leaf {
       return fields;
     }
     if (column == LAYER) {
-      Layers.unpack(packedLayers(), rows, layers, fields);
+      RowCuts.unpack(packedLayers(), rows, layers, fields);
       return fields;
     }
     Planes.unpack(planes(column), strips, bits[column], Scratch.get().spare, fields);

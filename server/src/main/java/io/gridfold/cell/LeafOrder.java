@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.cell.codec.Planes;
 import java.util.Arrays;
 
 /** Sorts a leaf's rows by time, or by a coordinate, and then hash. One thread uses it. */

@@ -1,5 +1,10 @@
 package io.gridfold.cell;
 
+import io.gridfold.cell.codec.Ascending;
+import io.gridfold.cell.codec.Image;
+import io.gridfold.cell.codec.Pairs;
+import io.gridfold.cell.codec.Planes;
+import io.gridfold.cell.codec.Step;
 import java.util.Arrays;
 
 /** Writes what {@link Leaf} reads. One thread uses it. */

@@ -1,5 +1,7 @@
 package io.gridfold.cell;
 
+import io.gridfold.cell.codec.Hashes;
+import io.gridfold.cell.codec.Pairs;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;

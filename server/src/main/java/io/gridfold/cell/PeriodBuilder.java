@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.cell.codec.Image;
 import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import java.util.List;

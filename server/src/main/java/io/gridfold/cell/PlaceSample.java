@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.cell.codec.Hashes;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.List;

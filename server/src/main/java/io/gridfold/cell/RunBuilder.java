@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.cell.codec.Image;
 import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import java.util.Arrays;
@@ -47,7 +48,7 @@ public final class RunBuilder {
 
   private Run build() {
     var slabs = new Cells(MAX_SLABS);
-    var filter = new Filter(draft.size());
+    var filter = new BloomFilter(draft.size());
     filter.add(draft);
     splitter.begin();
     Usual usual = usualTimes();

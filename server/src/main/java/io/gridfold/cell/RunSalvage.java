@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.cell.codec.Image;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;

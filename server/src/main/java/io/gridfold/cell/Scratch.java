@@ -1,12 +1,13 @@
 package io.gridfold.cell;
 
+import io.gridfold.cell.codec.Prefetch;
 import io.gridfold.reading.ThreadScratch;
 import io.gridfold.walk.Marks;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The buffers that one thread reuses from search to search. */
-final class Scratch {
+public final class Scratch {
   private static final ThreadScratch<Scratch> OF_THREAD = ThreadScratch.lasting(Scratch::new);
 
   final Prefetch prefetch = new Prefetch();
@@ -15,18 +16,18 @@ final class Scratch {
   final long[] mask = Marks.create();
   final long[] tailMarks = Marks.create();
   final long[] spare = new long[RunShape.MAX_LEAF_ROWS];
-  final long[] filterWords = new long[256];
+  public final long[] filterWords = new long[256];
   final int[] leafRows = new int[RunShape.MAX_LEAF_ROWS];
 
   /** Takes what was read only to warm the cache, so that the compiler keeps the reads. */
-  long touched;
+  public long touched;
 
   private final List<Cells> levels = new ArrayList<>();
   private final List<CellBatch> batches = new ArrayList<>();
 
   private Scratch() {}
 
-  static Scratch get() {
+  public static Scratch get() {
     return OF_THREAD.get();
   }
 

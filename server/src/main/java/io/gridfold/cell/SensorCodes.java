@@ -1,5 +1,7 @@
 package io.gridfold.cell;
 
+import io.gridfold.cell.codec.BitStream;
+import io.gridfold.cell.codec.Planes;
 import java.util.Arrays;
 
 /**

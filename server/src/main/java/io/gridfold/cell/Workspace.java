@@ -1,5 +1,7 @@
 package io.gridfold.cell;
 
+import io.gridfold.cell.codec.Image;
+
 /**
  * The large arrays that building a run takes. Using them again spares the collector the search for
  * so much room in one piece. A run that was built here is valid until the next one is. One thread

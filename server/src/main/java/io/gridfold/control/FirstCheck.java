@@ -1,12 +1,14 @@
 package io.gridfold.control;
 
+import io.gridfold.control.health.HeartbeatPoll;
+import io.gridfold.control.health.Reach;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Losses;
-import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.Tile;
-import io.gridfold.tile.Tiles;
+import io.gridfold.ledger.cut.Losses;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.NodeInfo;
+import io.gridfold.ledger.map.Tile;
+import io.gridfold.tile.replica.Tiles;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +48,8 @@ public final class FirstCheck {
     if (!unchecked.isEmpty()) {
       context
           .loop()
-          .schedule(Math.min(Reach.latelyNanos(context), Beats.ANSWER_NANOS) / 2, this::start);
+          .schedule(
+              Math.min(Reach.latelyNanos(context), HeartbeatPoll.ANSWER_NANOS) / 2, this::start);
     }
   }
 
@@ -94,7 +97,7 @@ public final class FirstCheck {
   }
 
   private void ask(NodeId fellow) {
-    new Beats(context)
+    new HeartbeatPoll(context)
         .ask(
             fellow,
             beat -> {

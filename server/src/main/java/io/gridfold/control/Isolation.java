@@ -1,10 +1,13 @@
 package io.gridfold.control;
 
+import io.gridfold.control.health.HeartbeatPoll;
+import io.gridfold.control.placement.NodeLists;
+import io.gridfold.control.placement.Placement;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.Voters;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.NodeInfo;
+import io.gridfold.ledger.map.Voters;
 import io.gridfold.peer.PeerMessage.Ping;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -91,7 +94,7 @@ final class Isolation {
     }
     spareNanos += nanos;
     for (NodeId voter : otherVoters()) {
-      new Beats(context)
+      new HeartbeatPoll(context)
           .ask(
               voter,
               answer -> {

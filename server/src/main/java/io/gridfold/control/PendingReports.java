@@ -1,8 +1,9 @@
 package io.gridfold.control;
 
-import io.gridfold.ledger.ChunkKey;
-import io.gridfold.ledger.ChunkRef;
+import io.gridfold.control.placement.Placement;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.cut.ChunkRef;
+import io.gridfold.ledger.map.ChunkKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

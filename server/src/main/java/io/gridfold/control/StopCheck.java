@@ -2,17 +2,22 @@ package io.gridfold.control;
 
 import io.gridfold.api.CertificateWarnings;
 import io.gridfold.api.Refusal;
-import io.gridfold.control.ControlMessage.AskReach;
-import io.gridfold.control.ControlMessage.AskTurn;
-import io.gridfold.control.ControlMessage.TellReach;
-import io.gridfold.control.ControlMessage.TellTurn;
+import io.gridfold.control.health.ControlMessage.AskReach;
+import io.gridfold.control.health.ControlMessage.AskTurn;
+import io.gridfold.control.health.ControlMessage.TellReach;
+import io.gridfold.control.health.ControlMessage.TellTurn;
+import io.gridfold.control.health.Heartbeat;
+import io.gridfold.control.health.HeartbeatPoll;
+import io.gridfold.control.health.LastHeartbeats;
+import io.gridfold.control.health.Reach;
+import io.gridfold.control.policy.Membership;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
-import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Feature;
-import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.Voters;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.NodeInfo;
+import io.gridfold.ledger.map.Voters;
 import io.gridfold.peer.Peers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,7 +78,7 @@ final class StopCheck {
     }
     var asked = others().stream().filter(NodeInfo::isUp).toList();
     awaited = asked.size();
-    asked.forEach(node -> new Beats(context).ask(node.id(), this::onAnswer));
+    asked.forEach(node -> new HeartbeatPoll(context).ask(node.id(), this::onAnswer));
     probe(asked.stream().map(NodeInfo::id).toList());
   }
 
@@ -83,13 +88,13 @@ final class StopCheck {
     if (awaited == 0
         && (unsure.isEmpty()
             || ledgersObstacle() != null
-            || context.nowNanos() - startedAtNanos > Beats.ANSWER_NANOS)) {
+            || context.nowNanos() - startedAtNanos > HeartbeatPoll.ANSWER_NANOS)) {
       context.freshness().fresh(_ -> judge());
       return;
     }
     var ask = new AskReach(context.map().header().voters().current(), context.nowNanos());
     unsure.forEach(node -> context.send(node, ask));
-    long pauseNanos = Math.min(Reach.latelyNanos(context), Beats.ANSWER_NANOS) / 5;
+    long pauseNanos = Math.min(Reach.latelyNanos(context), HeartbeatPoll.ANSWER_NANOS) / 5;
     context.loop().schedule(pauseNanos, () -> probe(asked));
   }
 

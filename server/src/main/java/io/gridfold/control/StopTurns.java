@@ -3,7 +3,7 @@ package io.gridfold.control;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.map.NodeInfo;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,10 @@ package io.gridfold.control;
 
 import static java.util.stream.Collectors.joining;
 
-import io.gridfold.ledger.ClusterMap;
-import io.gridfold.ledger.NodeInfo;
+import io.gridfold.control.health.Heartbeat;
+import io.gridfold.control.health.LastHeartbeats;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.NodeInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

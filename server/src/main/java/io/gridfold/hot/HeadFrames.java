@@ -1,6 +1,10 @@
 package io.gridfold.hot;
 
 import io.gridfold.env.Turn;
+import io.gridfold.hot.head.Head;
+import io.gridfold.hot.memory.Memory;
+import io.gridfold.hot.slab.Columns;
+import io.gridfold.hot.slab.SensorIds;
 import io.gridfold.kernel.Packed;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;

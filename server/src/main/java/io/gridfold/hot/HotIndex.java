@@ -3,6 +3,15 @@ package io.gridfold.hot;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Hold;
 import io.gridfold.env.OutdatedException;
+import io.gridfold.hot.head.FeedOrder;
+import io.gridfold.hot.head.HeadRows;
+import io.gridfold.hot.head.SideRows;
+import io.gridfold.hot.memory.Epochs;
+import io.gridfold.hot.slab.BuildScratch;
+import io.gridfold.hot.slab.HotShape;
+import io.gridfold.hot.stored.SlabFile;
+import io.gridfold.hot.stored.SlabLoad;
+import io.gridfold.hot.stored.StoredSlab;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
 import io.gridfold.reading.StoredRows;
@@ -28,7 +37,7 @@ public final class HotIndex {
   final Runnable wake;
   private final HotShape shape;
   private final HotMemory memory;
-  private final Readers readers;
+  private final Epochs readers;
   private final Demand demand;
   private final TileSlabs slabs;
   private @Nullable Front front;
@@ -58,7 +67,7 @@ public final class HotIndex {
     this.shape = shape;
     this.memory = memory;
     this.wake = wake;
-    readers = new Readers(memory.pool);
+    readers = new Epochs(memory.pool);
     demand = new Demand(shape, wake);
     slabs = new TileSlabs(memory, slab -> close(slab.stored, lingering));
   }

@@ -1,6 +1,7 @@
 package io.gridfold.hot;
 
 import io.gridfold.env.Meters;
+import io.gridfold.hot.memory.BlockPool;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -3,6 +3,12 @@ package io.gridfold.hot;
 import io.gridfold.cell.Part;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.OutdatedException;
+import io.gridfold.hot.memory.BlockPool;
+import io.gridfold.hot.memory.Epochs;
+import io.gridfold.hot.search.SearchScratch;
+import io.gridfold.hot.slab.SavedBox;
+import io.gridfold.hot.slab.Slab;
+import io.gridfold.hot.slab.SlabWriter;
 import io.gridfold.walk.Walk;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,7 +33,7 @@ final class RunIndexes {
   /** A tile that is no longer written says no more, so what it wanted lapses. */
   private record Wanted(List<RunIndex> runs, long untilTick) {}
 
-  final Readers readers;
+  final Epochs readers;
   private final HotMemory memory;
   private final List<Built> built = new ArrayList<>();
   private final Map<Demand, Wanted> wanted = new LinkedHashMap<>();
@@ -36,7 +42,7 @@ final class RunIndexes {
 
   RunIndexes(HotMemory memory) {
     this.memory = memory;
-    readers = new Readers(memory.pool);
+    readers = new Epochs(memory.pool);
   }
 
   /** Offers a walk the rows of the runs that have slabs, and lists the other runs. */
@@ -47,7 +53,7 @@ final class RunIndexes {
       @Nullable SavedBox box,
       SearchScratch scratch,
       List<Part> others) {
-    Readers.Epoch epoch = readers.enter();
+    Epochs.Epoch epoch = readers.enter();
     try {
       for (RunIndex index : runs) {
         if (!index.offer(walk, box, scratch)) {

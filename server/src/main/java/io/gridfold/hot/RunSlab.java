@@ -4,6 +4,16 @@ import io.gridfold.cell.LeafRows;
 import io.gridfold.cell.Run;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Work;
+import io.gridfold.hot.memory.Epochs;
+import io.gridfold.hot.slab.Bins;
+import io.gridfold.hot.slab.BuildScratch;
+import io.gridfold.hot.slab.Columns;
+import io.gridfold.hot.slab.HotShape;
+import io.gridfold.hot.slab.RowSort;
+import io.gridfold.hot.slab.Slab;
+import io.gridfold.hot.slab.SlabWriter;
+import io.gridfold.hot.slab.Splits;
+import io.gridfold.hot.slab.ValueCode;
 import io.gridfold.reading.Box;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -80,7 +90,7 @@ final class RunSlab {
   }
 
   /** Null if a bin would take too much heap. It keeps no block if it throws. */
-  @Nullable SlabWriter build(Readers readers) {
+  @Nullable SlabWriter build(Epochs readers) {
     read(0, binRows.length, this::survey);
     int mostRows = 2 * shape.mostBinRows() + HotShape.PART_ROWS;
     if (Arrays.stream(binRows).anyMatch(rows -> rows > mostRows)) {

@@ -3,6 +3,8 @@ package io.gridfold.hot;
 import io.gridfold.cell.PlaceSample;
 import io.gridfold.cell.RunSource;
 import io.gridfold.cell.UnpackedRows;
+import io.gridfold.hot.stored.SlabScan;
+import io.gridfold.hot.stored.SlabVersion;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
 import java.util.Arrays;

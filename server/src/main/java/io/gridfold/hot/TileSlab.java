@@ -1,5 +1,11 @@
 package io.gridfold.hot;
 
+import io.gridfold.hot.search.SearchScratch;
+import io.gridfold.hot.stored.OneSensorsRows;
+import io.gridfold.hot.stored.ScannedRows;
+import io.gridfold.hot.stored.SlabScan;
+import io.gridfold.hot.stored.SlabVersion;
+import io.gridfold.hot.stored.StoredSlab;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Scan;

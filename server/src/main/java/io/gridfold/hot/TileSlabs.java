@@ -2,6 +2,9 @@ package io.gridfold.hot;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.OutdatedException;
+import io.gridfold.hot.slab.SensorIds;
+import io.gridfold.hot.stored.SlabLoad;
+import io.gridfold.hot.stored.StoredSlab;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.Comparator;

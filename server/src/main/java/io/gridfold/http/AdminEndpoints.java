@@ -1,6 +1,6 @@
 package io.gridfold.http;
 
-import static io.gridfold.input.BadInputException.quote;
+import static io.gridfold.input.text.BadInputException.quote;
 
 import io.gridfold.api.Changes;
 import io.gridfold.api.LostReadings;
@@ -8,7 +8,14 @@ import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.RestoreStep;
 import io.gridfold.api.Service;
-import io.gridfold.input.TagsJson;
+import io.gridfold.http.exchange.AdminCutHeader;
+import io.gridfold.http.exchange.Body;
+import io.gridfold.http.exchange.Exchange;
+import io.gridfold.http.text.HttpError;
+import io.gridfold.http.text.Json;
+import io.gridfold.http.text.Parameters;
+import io.gridfold.http.text.QueryTimes;
+import io.gridfold.input.text.TagsJson;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
 import java.time.Duration;

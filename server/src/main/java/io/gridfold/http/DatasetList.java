@@ -1,7 +1,10 @@
 package io.gridfold.http;
 
 import io.gridfold.api.Service;
-import io.gridfold.input.TagsJson;
+import io.gridfold.http.client.Grant;
+import io.gridfold.http.exchange.Exchange;
+import io.gridfold.http.text.Json;
+import io.gridfold.input.text.TagsJson;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 

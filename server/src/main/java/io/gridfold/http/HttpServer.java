@@ -1,6 +1,16 @@
 package io.gridfold.http;
 
 import io.gridfold.api.Service;
+import io.gridfold.http.client.Audit;
+import io.gridfold.http.client.Tokens;
+import io.gridfold.http.exchange.Authenticator;
+import io.gridfold.http.exchange.Connection;
+import io.gridfold.http.exchange.Greetings;
+import io.gridfold.http.exchange.HttpSettings;
+import io.gridfold.http.exchange.Router;
+import io.gridfold.http.exchange.ServerState;
+import io.gridfold.http.exchange.SocketLimit;
+import io.gridfold.http.socket.HttpLimits;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -24,7 +34,7 @@ public final class HttpServer implements AutoCloseable {
   /** A busy loop looks at its listener seldom, just when clients open more connections. */
   private static final int ACCEPTS_AT_ONCE = 256;
 
-  private final Shared shared;
+  private final ServerState shared;
   private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final Service service;
   private final Authenticator authenticator;
@@ -46,7 +56,7 @@ public final class HttpServer implements AutoCloseable {
 
   HttpServer(HttpSettings settings, Service service, HttpLimits limits) throws IOException {
     var address = new InetSocketAddress(InetAddress.getByName(settings.host()), settings.port());
-    shared = new Shared(settings, settings.meters(), limits, service);
+    shared = new ServerState(settings, settings.meters(), limits, service);
     tls = settings.tls();
     authenticator = new Authenticator(settings.tokens(), settings.origins(), address, shared.audit);
     this.service = service;
@@ -120,15 +130,15 @@ public final class HttpServer implements AutoCloseable {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
-  int openConnections() {
+  public int openConnections() {
     return shared.connections.get();
   }
 
-  int openWatches() {
+  public int openWatches() {
     return shared.watches.count();
   }
 
-  void sumUp() {
+  public void sumUp() {
     shared.audit.sumUp();
     if (shared.audit.knowsTooManyDatasets()) {
       // If this fails, the next period asks again.
@@ -143,7 +153,7 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
-  long memoryInUseBytes() {
+  public long memoryInUseBytes() {
     return shared.memory.usedBytes();
   }
 

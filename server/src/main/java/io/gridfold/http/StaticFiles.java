@@ -1,7 +1,11 @@
 package io.gridfold.http;
 
-import static io.gridfold.input.BadInputException.quote;
+import static io.gridfold.input.text.BadInputException.quote;
 
+import io.gridfold.http.exchange.Exchange;
+import io.gridfold.http.exchange.ServerState;
+import io.gridfold.http.text.HttpError;
+import io.gridfold.http.text.Json;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -49,7 +53,7 @@ final class StaticFiles {
         "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; img-src 'self' data:"
             + (baseMapUrl == null ? "" : " http: https:"));
     exchange.compute(
-        Shared.BULK_BYTES,
+        ServerState.BULK_BYTES,
         () -> files.computeIfAbsent(name, StaticFiles::load),
         bytes -> exchange.reply(HttpResponseStatus.OK, type, bytes));
   }

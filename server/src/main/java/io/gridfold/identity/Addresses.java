@@ -1,9 +1,9 @@
 package io.gridfold.identity;
 
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.NodeInfo;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ final class Addresses {
   private boolean vouchedFor;
   private boolean displaced;
 
-  Addresses(Context context, Contacts contacts, String own, Admission.Remembered folder) {
+  Addresses(Context context, Contacts contacts, String own, PeerGate.Remembered folder) {
     logged = folder.map();
     loggedCut = folder.cut();
     this.context = context;

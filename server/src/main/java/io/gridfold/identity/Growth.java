@@ -6,7 +6,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.identity.IdentityMessage.AskCluster;
 import io.gridfold.identity.IdentityMessage.TellCluster;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.peer.Peers;
 import java.util.HashMap;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.gridfold.identity;
 
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.Chain;
-import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.cut.Chain;
+import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.peer.Reply;
 import java.util.List;
 

@@ -7,7 +7,7 @@ import io.gridfold.identity.IdentityMessage.NameInUse;
 import io.gridfold.identity.IdentityMessage.ThisIs;
 import io.gridfold.identity.IdentityMessage.WhoAreYou;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.map.NodeInfo;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import io.gridfold.input.export.CsvExport;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.io.ByteArrayOutputStream;

@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import io.gridfold.input.row.Parsed;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tag;

@@ -1,5 +1,9 @@
 package io.gridfold.input;
 
+import io.gridfold.input.export.Backup;
+import io.gridfold.input.export.CsvExport;
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.text.BadInputException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 

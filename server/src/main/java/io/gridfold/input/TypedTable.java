@@ -1,5 +1,13 @@
 package io.gridfold.input;
 
+import io.gridfold.input.csv.CsvLayout;
+import io.gridfold.input.row.Batches;
+import io.gridfold.input.row.Field;
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.row.Parsed;
+import io.gridfold.input.row.RowDraft;
+import io.gridfold.input.text.BadInputException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;

@@ -18,11 +18,11 @@ public record Chunk(@JsonProperty("parts") List<Part> parts) {
   /**
    * About how much longer than a small chunk this one may take to send and sync, on a slow node.
    */
-  long slownessNanos() {
+  public long slownessNanos() {
     return 60L * bytes();
   }
 
-  int rows() {
+  public int rows() {
     return parts.stream().mapToInt(part -> RowsCodec.count(part.rows)).sum();
   }
 

@@ -1,18 +1,20 @@
 package io.gridfold.intake;
 
+import io.gridfold.admission.Flow;
+import io.gridfold.admission.WriteBudget;
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ChunkKey;
-import io.gridfold.ledger.TileSet;
+import io.gridfold.ledger.map.ChunkKey;
+import io.gridfold.ledger.map.TileSet;
 import io.gridfold.peer.Reply;
 import java.util.List;
 
 /** Between gateways, streams' writers and their replicas. */
 public sealed interface IntakeMessage extends Message {
   /**
-   * Whole requests for a stream's writer, with the tiles that they touch as in a {@link ChunkRef}.
+   * Whole requests for a stream's writer, with the tiles that they touch as in a {@code ChunkRef}.
    *
-   * @param onBeat whether other gateways are sending theirs just now; see {@link BatchTimer}
+   * @param onBeat whether other gateways are sending theirs just now; see {@code BatchTimer}
    */
   record Append(
       long batch,
@@ -102,7 +104,7 @@ public sealed interface IntakeMessage extends Message {
   /** What a writer would ask one node. */
   record MemberAsk(NodeId node, AskProgress ask) {}
 
-  /** A writer asks a {@link ProgressRelay} about the nodes of its group. */
+  /** A writer asks a {@code ProgressRelay} about the nodes of its group. */
   record AskGroup(List<MemberAsk> members) implements IntakeMessage {}
 
   /** What one node would have answered. */

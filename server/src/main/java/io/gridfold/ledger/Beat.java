@@ -2,6 +2,7 @@ package io.gridfold.ledger;
 
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
+import io.gridfold.ledger.cut.LedgerView;
 
 /**
  * Paces a task in step with the cuts. Every stream's writer makes its chunk a little after it has

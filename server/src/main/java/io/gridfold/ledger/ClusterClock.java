@@ -5,6 +5,8 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LedgerMessage.AskClock;
 import io.gridfold.ledger.LedgerMessage.TellClock;
+import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.Voters;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;

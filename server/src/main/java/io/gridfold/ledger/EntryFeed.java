@@ -9,6 +9,8 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.Follow;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
+import io.gridfold.ledger.cut.LedgerState;
+import io.gridfold.ledger.cut.LedgerView;
 import io.gridfold.peer.Peers;
 import java.util.Comparator;
 import java.util.List;

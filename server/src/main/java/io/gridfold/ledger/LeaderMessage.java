@@ -2,6 +2,12 @@ package io.gridfold.ledger;
 
 import io.gridfold.api.RestoreStep;
 import io.gridfold.env.Message;
+import io.gridfold.ledger.cut.Chain;
+import io.gridfold.ledger.cut.ChunkRef;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Dataset;
+import io.gridfold.ledger.map.NodeInfo;
+import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Tags;
 import java.util.List;

@@ -1,6 +1,8 @@
 package io.gridfold.ledger;
 
 import io.gridfold.env.Message;
+import io.gridfold.ledger.cut.Chain;
+import io.gridfold.ledger.map.NodeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

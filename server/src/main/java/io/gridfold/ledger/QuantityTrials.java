@@ -1,5 +1,7 @@
 package io.gridfold.ledger;
 
+import io.gridfold.ledger.map.Dataset;
+import io.gridfold.ledger.map.Quantities;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -2,6 +2,7 @@ package io.gridfold.ledger;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
+import io.gridfold.ledger.map.TileHold;
 
 /** The refusals that several roles give. */
 public final class Refusals {
@@ -25,7 +26,7 @@ public final class Refusals {
         Reason.UNAVAILABLE, "this node cannot reach a majority of the ledger's members");
   }
 
-  /** For a request that needs a {@link Feature} which some node may lack. */
+  /** For a request that needs a {@code Feature} which some node may lack. */
   public static Refusal needsUpgrade(String what) {
     return new Refusal(
         Reason.UNAVAILABLE,

@@ -2,6 +2,10 @@ package io.gridfold.ledger;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
+import io.gridfold.ledger.cut.LedgerView;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.NodeInfo;
+import io.gridfold.ledger.map.Voters;
 import io.gridfold.peer.Peers;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,5 +1,8 @@
 package io.gridfold.ledger;
 
+import io.gridfold.ledger.map.Change;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Dataset;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

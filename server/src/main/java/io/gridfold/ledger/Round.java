@@ -1,6 +1,7 @@
 package io.gridfold.ledger;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.ledger.map.Voters;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

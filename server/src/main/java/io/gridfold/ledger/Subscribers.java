@@ -7,6 +7,7 @@ import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.Follow;
 import io.gridfold.ledger.LedgerMessage.Leaderless;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
+import io.gridfold.ledger.cut.LedgerView;
 import io.gridfold.peer.Peers;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -2,8 +2,8 @@ package io.gridfold.merge;
 
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ChunkKey;
-import io.gridfold.ledger.Shape;
+import io.gridfold.ledger.map.ChunkKey;
+import io.gridfold.ledger.map.Shape;
 import io.gridfold.peer.Reply;
 import java.util.List;
 

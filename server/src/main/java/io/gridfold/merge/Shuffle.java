@@ -3,7 +3,7 @@ package io.gridfold.merge;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Groups;
+import io.gridfold.ledger.map.Groups;
 import io.gridfold.merge.MergeMessage.Parcel;
 import io.gridfold.merge.MergeMessage.Parcels;
 import io.gridfold.merge.MergeMessage.Slices;

@@ -1,6 +1,6 @@
 package io.gridfold.merge;
 
-import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.map.ChunkKey;
 import java.util.List;
 
 /**

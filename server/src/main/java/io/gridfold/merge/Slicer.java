@@ -1,8 +1,8 @@
 package io.gridfold.merge;
 
 import io.gridfold.intake.Chunk;
-import io.gridfold.ledger.Shape;
-import io.gridfold.ledger.Tiling;
+import io.gridfold.ledger.map.Shape;
+import io.gridfold.ledger.map.Tiling;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;

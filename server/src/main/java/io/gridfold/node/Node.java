@@ -3,21 +3,26 @@ package io.gridfold.node;
 import io.gridfold.api.Service;
 import io.gridfold.consensus.ConsensusMessage;
 import io.gridfold.consensus.StoredLog;
-import io.gridfold.control.ControlMessage;
+import io.gridfold.control.health.ControlMessage;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Env;
 import io.gridfold.env.Message;
 import io.gridfold.env.Tuning;
-import io.gridfold.identity.Admission;
 import io.gridfold.identity.IdentityMessage;
+import io.gridfold.identity.PeerGate;
 import io.gridfold.identity.Start;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
-import io.gridfold.ledger.LedgerView;
-import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.StoredLedger;
+import io.gridfold.ledger.cut.LedgerView;
+import io.gridfold.ledger.cut.StoredLedger;
+import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.merge.MergeMessage;
+import io.gridfold.node.folder.FolderPart;
+import io.gridfold.node.folder.Identity;
+import io.gridfold.node.folder.LastStart;
+import io.gridfold.node.folder.SetAside;
+import io.gridfold.node.folder.Stamps;
 import io.gridfold.peer.PeerMessage;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.tile.TileMessage;
@@ -44,7 +49,7 @@ public final class Node {
    */
   private static final int REREAD_SECONDS = 10;
 
-  private record Recalled(Admission.Remembered remembered, Stamps stamps) {}
+  private record Recalled(PeerGate.Remembered remembered, Stamps stamps) {}
 
   private final Env env;
   private final NodeConfig config;
@@ -88,7 +93,7 @@ public final class Node {
    * says whether there is one.
    */
   public boolean recallCluster() {
-    service.foldersClusterId = Admission.showClusterId(readClusterId());
+    service.foldersClusterId = PeerGate.showClusterId(readClusterId());
     return service.foldersClusterId != null;
   }
 
@@ -146,7 +151,7 @@ public final class Node {
             ? new LastStart(own.incarnation(), own.bootNonce())
             : new LastStart(0, 0);
     return new Recalled(
-        new Admission.Remembered(
+        new PeerGate.Remembered(
             readClusterId(),
             Start.read(env.disk()),
             ledger.cut(),
@@ -172,8 +177,8 @@ public final class Node {
   }
 
   /**
-   * Has the node serve only after a {@link io.gridfold.tile.Rehearsal}. Call it before the start.
-   * The task runs on the main loop if the node passes.
+   * Has the node serve only after a {@link io.gridfold.tile.read.Rehearsal}. Call it before the
+   * start. The task runs on the main loop if the node passes.
    */
   public void rehearse(Runnable onPassed) {
     service.afterRehearsal = onPassed;

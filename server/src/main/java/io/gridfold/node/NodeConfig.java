@@ -2,7 +2,7 @@ package io.gridfold.node;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.identity.Contacts;
-import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.map.NodeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,10 +2,11 @@ package io.gridfold.node;
 
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
-import io.gridfold.identity.Admission;
+import io.gridfold.identity.PeerGate;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage.Join;
-import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.map.NodeInfo;
+import io.gridfold.node.folder.FolderCheck;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,13 +18,13 @@ final class Registrar {
   private static final long WARN_AGAIN_NANOS = 30 * Tuning.SECONDS;
 
   private final Context context;
-  private final Admission admission;
+  private final PeerGate admission;
   private final FolderCheck folder;
   private final NodeInfo self;
   private final Pacer pacer;
   private long warnAtNanos;
 
-  Registrar(Context context, NodeConfig config, Admission admission, FolderCheck folder) {
+  Registrar(Context context, NodeConfig config, PeerGate admission, FolderCheck folder) {
     this.context = context;
     this.folder = folder;
     this.admission = admission;

@@ -1,23 +1,23 @@
 package io.gridfold.node;
 
+import io.gridfold.admission.WriteMemory;
 import io.gridfold.api.Export;
-import io.gridfold.control.Beats;
 import io.gridfold.control.FirstCheck;
 import io.gridfold.control.Heart;
+import io.gridfold.control.health.HeartbeatPoll;
 import io.gridfold.env.NodeId;
-import io.gridfold.intake.DiskReserve;
-import io.gridfold.intake.IntakeLog;
-import io.gridfold.intake.IntakeReplica;
-import io.gridfold.intake.ProgressRelay;
-import io.gridfold.intake.StreamWriters;
-import io.gridfold.intake.TrafficSampler;
-import io.gridfold.intake.WriteGateway;
-import io.gridfold.intake.WriteMemory;
+import io.gridfold.intake.gateway.TrafficSampler;
+import io.gridfold.intake.gateway.WriteGateway;
+import io.gridfold.intake.log.DiskReserve;
+import io.gridfold.intake.log.IntakeLog;
+import io.gridfold.intake.stream.IntakeReplica;
+import io.gridfold.intake.stream.ProgressRelay;
+import io.gridfold.intake.stream.StreamWriters;
 import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.ClusterClock;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Relays;
+import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.merge.MergeWorker;
 import io.gridfold.merge.Shuffle;
 import io.gridfold.merge.SliceServer;
@@ -28,15 +28,15 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Scan;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.store.Stores;
-import io.gridfold.tile.Aggregator;
-import io.gridfold.tile.CopyServer;
-import io.gridfold.tile.ProgressReports;
-import io.gridfold.tile.ReadServer;
-import io.gridfold.tile.Rehearsal;
-import io.gridfold.tile.Scans;
 import io.gridfold.tile.TileFolders;
 import io.gridfold.tile.TileMessage;
-import io.gridfold.tile.Tiles;
+import io.gridfold.tile.read.Aggregator;
+import io.gridfold.tile.read.ReadServer;
+import io.gridfold.tile.read.Rehearsal;
+import io.gridfold.tile.read.Scans;
+import io.gridfold.tile.replica.CopyServer;
+import io.gridfold.tile.replica.ProgressReports;
+import io.gridfold.tile.replica.Tiles;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -99,7 +99,9 @@ final class Roles {
     clock = new ClusterClock(context, relays);
 
     stores = Stores.of(context.env(), settings);
-    tiles = new Tiles(context, stores, worker, memory, reserve, this::export, new Beats(context));
+    tiles =
+        new Tiles(
+            context, stores, worker, memory, reserve, this::export, new HeartbeatPoll(context));
     reads = new ReadServer(context, tiles);
     progress = new ProgressReports(context, tiles, () -> firstReadyAtCut != Long.MAX_VALUE);
     writes = new WriteGateway(context, commands, sampler, memory, clock::earliest);

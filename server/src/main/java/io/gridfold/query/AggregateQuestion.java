@@ -5,7 +5,7 @@ import io.gridfold.api.Service;
 import io.gridfold.breakdown.TileTallies;
 import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.map.Dataset;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Breakdown;
 import io.gridfold.reading.Buckets;

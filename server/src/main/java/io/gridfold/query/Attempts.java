@@ -2,7 +2,7 @@ package io.gridfold.query;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.map.Tile;
 import io.gridfold.peer.Peers;
 import io.gridfold.peer.Retry;
 import io.gridfold.peer.Retry.Verdict;

@@ -1,7 +1,7 @@
 package io.gridfold.query;
 
 import io.gridfold.api.Service;
-import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.map.Dataset;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.gridfold.query;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.map.Tile;
 import io.gridfold.peer.Peers;
 import io.gridfold.tile.TileMessage.EndScans;
 import io.gridfold.tile.TileMessage.HoldScans;

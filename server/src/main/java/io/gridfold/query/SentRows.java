@@ -3,7 +3,7 @@ package io.gridfold.query;
 import io.gridfold.reading.RowHash;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
-import io.gridfold.tile.Crowd;
+import io.gridfold.tile.read.HashPasses;
 import java.util.Arrays;
 
 /**
@@ -22,7 +22,9 @@ final class SentRows {
 
   private int leftOut;
 
-  /** In a {@link Crowd}, the pass that those hashes are of. Earlier ones have been sent whole. */
+  /**
+   * In a {@link HashPasses}, the pass that those hashes are of. Earlier ones have been sent whole.
+   */
   private int pass;
 
   private boolean exact = true;
@@ -48,9 +50,9 @@ final class SentRows {
     return exact;
   }
 
-  /** The same as {@link #unsent} for a page of a {@link Crowd}, which has rows. */
+  /** The same as {@link #unsent} for a page of a {@link HashPasses}, which has rows. */
   StoredRows unsentOfCrowd(StoredRows page) {
-    int own = Crowd.passOf(page.rows(), 0);
+    int own = HashPasses.passOf(page.rows(), 0);
     if (own > pass) {
       endSection();
       pass = own;

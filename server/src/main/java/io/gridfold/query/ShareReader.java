@@ -5,18 +5,18 @@ import io.gridfold.env.Backoff;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Feature;
+import io.gridfold.ledger.map.Feature;
 import io.gridfold.peer.BulkCalls;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;
-import io.gridfold.tile.Crowd;
 import io.gridfold.tile.TileMessage.NextPage;
 import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.ScanPage;
 import io.gridfold.tile.TileMessage.ScanStart;
 import io.gridfold.tile.TileMessage.Share;
+import io.gridfold.tile.read.HashPasses;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -203,7 +203,7 @@ final class ShareReader {
       deliver(StoredRows.NONE);
       return;
     }
-    boolean crowd = crowdsHavePasses && Crowd.isIn(rest.getFirst());
+    boolean crowd = crowdsHavePasses && HashPasses.isIn(rest.getFirst());
     context.loop().offload(context.env().heavy(), () -> decode(reply.rows(), crowd), Runnable::run);
   }
 

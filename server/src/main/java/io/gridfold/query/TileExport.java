@@ -6,7 +6,7 @@ import io.gridfold.api.Service;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.map.Dataset;
 import io.gridfold.peer.BulkCalls;
 import io.gridfold.reading.Scan;
 import io.gridfold.reading.StoredRows;

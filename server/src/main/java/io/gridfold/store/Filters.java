@@ -1,6 +1,6 @@
 package io.gridfold.store;
 
-import io.gridfold.cell.Filter;
+import io.gridfold.cell.BloomFilter;
 import io.gridfold.cell.Run;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,7 +20,7 @@ final class Filters {
 
   /** Counts the filter that a run has just been given. */
   synchronized void admit(Run run) {
-    Filter filter = run.filter();
+    BloomFilter filter = run.filter();
     if (filter != null && held.putIfAbsent(run, filter.bytes()) == null) {
       bytes += filter.bytes();
     }

@@ -1,8 +1,8 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.Arrivals;
-import io.gridfold.cell.Locator;
 import io.gridfold.cell.Run;
+import io.gridfold.cell.repeat.Locator;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
 import java.lang.ref.WeakReference;

@@ -5,7 +5,7 @@ import io.gridfold.env.Disk;
 import io.gridfold.env.Hold;
 import io.gridfold.env.Mappable;
 import io.gridfold.env.OutdatedException;
-import io.gridfold.hot.SlabFile;
+import io.gridfold.hot.stored.SlabFile;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;

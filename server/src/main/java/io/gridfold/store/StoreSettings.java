@@ -3,7 +3,7 @@ package io.gridfold.store;
 import io.gridfold.cell.RunShape;
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.MemoryAccount;
-import io.gridfold.hot.HotShape;
+import io.gridfold.hot.slab.HotShape;
 
 /**
  * The sizes that shape a node's stores. None affects what an answer is.

@@ -5,7 +5,7 @@ import io.gridfold.env.Checksums;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Loss;
-import io.gridfold.hot.SlabSalvage;
+import io.gridfold.hot.stored.SlabSalvage;
 import io.gridfold.reading.Rows;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

@@ -3,7 +3,7 @@ package io.gridfold.store;
 import io.gridfold.cell.Run;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
-import io.gridfold.hot.SlabSalvage;
+import io.gridfold.hot.stored.SlabSalvage;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Scan;

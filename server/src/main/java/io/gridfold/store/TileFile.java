@@ -1,7 +1,7 @@
 package io.gridfold.store;
 
 import io.gridfold.env.Mappable;
-import io.gridfold.hot.SlabFile;
+import io.gridfold.hot.stored.SlabFile;
 
 /** One of the immutable files that a manifest names, which is mapped while it is read. */
 sealed interface TileFile permits Segment, TileFile.OfSlab, HeadFile {

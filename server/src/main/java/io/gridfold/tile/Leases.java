@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Things kept for other nodes until they stop asking for them. Owned by the main loop. */
-final class Leases<T> {
+public final class Leases<T> {
   private record Key(NodeId node, long id) {}
 
   private record Lease<T>(T value, long renewedAtNanos) {}
@@ -24,7 +24,7 @@ final class Leases<T> {
     this(loop, lifeNanos, _ -> {});
   }
 
-  Leases(Loop loop, long lifeNanos, Consumer<T> onEnd) {
+  public Leases(Loop loop, long lifeNanos, Consumer<T> onEnd) {
     this.onEnd = onEnd;
     this.loop = loop;
     this.lifeNanos = lifeNanos;
@@ -32,26 +32,26 @@ final class Leases<T> {
   }
 
   /** Keeps the value unless one is already kept, and returns the one that is. */
-  T put(NodeId node, long id, T value) {
+  public T put(NodeId node, long id, T value) {
     sweeper.later();
     return leases.computeIfAbsent(new Key(node, id), _ -> new Lease<>(value, loop.nanoTime()))
         .value;
   }
 
-  @Nullable T renew(NodeId node, long id) {
+  public @Nullable T renew(NodeId node, long id) {
     Lease<T> lease =
         leases.computeIfPresent(
             new Key(node, id), (_, old) -> new Lease<>(old.value, loop.nanoTime()));
     return lease == null ? null : lease.value;
   }
 
-  void end(NodeId node, long id) {
+  public void end(NodeId node, long id) {
     if (leases.remove(new Key(node, id)) instanceof Lease<T> lease) {
       onEnd.accept(lease.value);
     }
   }
 
-  void forEach(Consumer<T> action) {
+  public void forEach(Consumer<T> action) {
     leases.values().forEach(lease -> action.accept(lease.value));
   }
 

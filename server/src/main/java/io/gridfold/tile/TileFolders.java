@@ -1,7 +1,7 @@
 package io.gridfold.tile;
 
 import io.gridfold.env.Disk;
-import io.gridfold.ledger.Shape;
+import io.gridfold.ledger.map.Shape;
 import java.util.List;
 
 /** Names tiles' folders by dataset and tile, so that they make sense without the ledger. */
@@ -20,12 +20,12 @@ public final class TileFolders {
 
   private TileFolders() {}
 
-  static String of(Shape shape) {
+  public static String of(Shape shape) {
     return ROOT + "/" + shape.dataset() + "-" + shape.tile();
   }
 
   /** Where a copy is gathered until it is verified. It is on the tile's own disk. */
-  static String incoming(Shape shape) {
+  public static String incoming(Shape shape) {
     return of(shape) + INCOMING;
   }
 
@@ -35,7 +35,7 @@ public final class TileFolders {
   }
 
   /** Those that starts have set aside, in batches that each look like a node's folder. */
-  static List<Found> listSetAside(Disk disk) {
+  public static List<Found> listSetAside(Disk disk) {
     return disk.list(SET_ASIDE).stream()
         .filter(name -> name.matches("\\d+") && disk.isFolder(SET_ASIDE + "/" + name))
         .flatMap(batch -> list(disk, SET_ASIDE + "/" + batch + "/" + ROOT).stream())
@@ -43,7 +43,7 @@ public final class TileFolders {
   }
 
   /** Its batch goes too, if only notes and stamps are left of that. Blocks on the disk. */
-  static void deleteSetAside(Disk disk, Found tile) {
+  public static void deleteSetAside(Disk disk, Found tile) {
     String batch = tile.folder.substring(0, tile.folder.lastIndexOf("/" + ROOT));
     if (disk.deleteIfRoom(tile.folder)
         && disk.list(batch).equals(List.of(ROOT, "why"))

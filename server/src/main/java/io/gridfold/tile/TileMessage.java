@@ -2,8 +2,8 @@ package io.gridfold.tile;
 
 import io.gridfold.env.Message;
 import io.gridfold.env.Tuning;
-import io.gridfold.ledger.ClusterMap;
-import io.gridfold.ledger.Feature;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Feature;
 import io.gridfold.peer.Reply;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -71,14 +71,14 @@ public sealed interface TileMessage extends Message {
     FAILED;
 
     /** How a replica says so, to any release that may be among its peers. */
-    static Outcome failed(ClusterMap map) {
+    public static Outcome failed(ClusterMap map) {
       return map.has(Feature.FAILED_READS) ? FAILED : ABSENT;
     }
   }
 
   /** A share's outcome, and when it is done, its packed {@link Totals}. */
   record Result(int share, Outcome outcome, long[] totals) {
-    static Result of(Share share, Outcome outcome) {
+    public static Result of(Share share, Outcome outcome) {
       return new Result(share.number(), outcome, new long[0]);
     }
   }
@@ -154,7 +154,7 @@ public sealed interface TileMessage extends Message {
   }
 
   /**
-   * The leader would drop a copy of these tiles, once this node's are {@link Holdings#verified}.
+   * The leader would drop a copy of these tiles, once this node's are {@code Holdings.verified}.
    */
   record Verify(List<Integer> tiles) implements TileMessage {}
 

@@ -2,6 +2,8 @@ package io.gridfold.cell;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.gridfold.cell.codec.Hashes;
+import io.gridfold.cell.codec.Pairs;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.nio.ByteBuffer;

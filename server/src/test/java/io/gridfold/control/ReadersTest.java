@@ -5,12 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.control.policy.ReplicaPolicy;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.map.NodeInfo;
+import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
-import io.gridfold.tile.Holdings;
+import io.gridfold.tile.replica.Holdings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +84,7 @@ class ReadersTest {
     for (int second = 0; second < seconds; second++) {
       leader.nowNanos += SECONDS;
       nodes.forEach(node -> beat(node, coresByTile));
-      leader.commit(new Replicas(context, leader.heartbeats, leader.absences)::plan);
+      leader.commit(new ReplicaPolicy(context, leader.heartbeats, leader.absences)::plan);
       sizes.add(context.map().tile(1).replicas().size());
     }
     return sizes.stream().distinct().toList();

@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.Feature;
-import io.gridfold.ledger.NodeInfo;
-import io.gridfold.tile.Holdings;
+import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.NodeInfo;
+import io.gridfold.tile.replica.Holdings;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

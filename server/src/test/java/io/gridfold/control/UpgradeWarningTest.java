@@ -4,9 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.ClusterStatus;
+import io.gridfold.control.policy.Upgrade;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ClusterMap;
-import io.gridfold.ledger.Feature;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Feature;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

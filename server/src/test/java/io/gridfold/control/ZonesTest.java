@@ -5,12 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.ClusterStatus;
+import io.gridfold.control.policy.ReplicaPolicy;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ClusterMap;
-import io.gridfold.ledger.Feature;
-import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.NodeInfo.Health;
-import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.NodeInfo;
+import io.gridfold.ledger.map.NodeInfo.Health;
+import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
 import java.util.List;
 import java.util.stream.Stream;
@@ -81,7 +82,7 @@ class ZonesTest {
   private void runSpanning(int zones) {
     for (int step = 0; step < 60; step++) {
       map.nodes().forEach(node -> leader.beat(node.id(), Feature.LEVEL, List.of(), List.of()));
-      leader.commit(new Replicas(leader.context, leader.heartbeats, leader.absences)::plan);
+      leader.commit(new ReplicaPolicy(leader.context, leader.heartbeats, leader.absences)::plan);
       for (ClusterStatus.TileStatus tile : status().tiles()) {
         assertTrue(
             tile.healthy().stream().map(name -> name.charAt(0)).distinct().count() >= zones,

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.gridfold.intake.Chunk;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
-import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.map.ChunkKey;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

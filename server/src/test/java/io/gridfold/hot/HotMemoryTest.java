@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.Hold;
+import io.gridfold.hot.slab.HotShape;
 import io.gridfold.store.Counters;
 import org.junit.jupiter.api.Test;
 

@@ -5,6 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.gridfold.cell.Arrivals;
 import io.gridfold.env.Hold;
+import io.gridfold.hot.head.FeedOrder;
+import io.gridfold.hot.head.SideRows;
+import io.gridfold.hot.slab.HotShape;
+import io.gridfold.hot.stored.SlabFile;
+import io.gridfold.hot.stored.SlabRig;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.RowsBuilder;

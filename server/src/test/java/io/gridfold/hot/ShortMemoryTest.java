@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.hot.slab.HotShape;
 import io.gridfold.reading.Box;
 import io.gridfold.store.Counters;
 import java.util.List;

@@ -1,12 +1,13 @@
 package io.gridfold.hot;
 
-import io.gridfold.hot.SlabRig.Row;
+import io.gridfold.hot.stored.SlabRig;
+import io.gridfold.hot.stored.SlabRig.Row;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 
 /** Rows for one slab: tiny, large and degenerate. */
-enum SlabFeed {
+public enum SlabFeed {
   ONE_ROW(1, 1, 4, 6),
   MOSTLY_EMPTY_BINS(20, 128, 4, 7),
   CARS(6_000, 21, 10, 7),
@@ -34,11 +35,11 @@ enum SlabFeed {
     this.depth = depth;
   }
 
-  SlabRig rig(Random random) {
+  public SlabRig rig(Random random) {
     return new SlabRig(rows(random), binBits, depth);
   }
 
-  List<Row> rows(Random random) {
+  public List<Row> rows(Random random) {
     return IntStream.range(0, size).mapToObj(i -> row(i, random)).distinct().toList();
   }
 

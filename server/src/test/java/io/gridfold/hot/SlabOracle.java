@@ -4,7 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.gridfold.hot.SlabRig.Row;
+import io.gridfold.hot.search.SearchScratch;
+import io.gridfold.hot.slab.SavedBox;
+import io.gridfold.hot.stored.SlabRig.Row;
+import io.gridfold.hot.stored.SlabVersion;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
@@ -26,7 +29,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Asks a slab's version random questions of every kind, and compares with a scan of a list. */
-final class SlabOracle {
+public final class SlabOracle {
   /** Adds up the rows' very times. */
   private record Times(Totals totals) implements Visitor {
     @Override
@@ -54,13 +57,13 @@ final class SlabOracle {
   private final Set<Row> set;
   private final Random random;
 
-  SlabOracle(List<Row> rows, Random random) {
+  public SlabOracle(List<Row> rows, Random random) {
     this.rows = List.copyOf(rows);
     this.random = random;
     set = new HashSet<>(rows);
   }
 
-  void verify(SlabVersion version) {
+  public void verify(SlabVersion version) {
     assertEquals(rows.size(), version.rows());
     Box bounds = version.bounds();
     assertTrue(rows.stream().allMatch(row -> bounds.contains(row.lon(), row.lat(), row.time())));
@@ -72,7 +75,7 @@ final class SlabOracle {
     verifyRepeats(version);
   }
 
-  void verifySearch(SlabVersion version, int kind) {
+  public void verifySearch(SlabVersion version, int kind) {
     Buckets buckets = buckets(kind % 6 == 3 ? 3 : 1, random.nextBoolean() ? 1 : 5);
     SavedBox saved = null;
     if (kind % 6 == 2) {
@@ -139,7 +142,7 @@ final class SlabOracle {
     return rows.get(random.nextInt(rows.size()));
   }
 
-  void verifyScan(SlabVersion version, Box box) {
+  public void verifyScan(SlabVersion version, Box box) {
     var found = new ArrayList<Row>();
     version.scan(box).forEachRemaining(some -> found.addAll(listOf(some)));
     assertEquals(
@@ -150,13 +153,13 @@ final class SlabOracle {
   }
 
   /** Each is one of its rows, and none comes twice. */
-  void verifySome(List<Row> found) {
+  public void verifySome(List<Row> found) {
     assertTrue(set.containsAll(found));
     assertEquals(found.size(), new HashSet<>(found).size());
   }
 
   /** Most arrivals differ from a stored row in just one field. */
-  void verifyRepeats(SlabVersion version) {
+  public void verifyRepeats(SlabVersion version) {
     var builder = new RowsBuilder(0);
     var expected = new BitSet();
     var untagged = new HashSet<Row>();
@@ -181,7 +184,7 @@ final class SlabOracle {
     assertEquals(expected, found);
   }
 
-  static List<Row> listOf(Rows some) {
+  public static List<Row> listOf(Rows some) {
     return IntStream.range(0, some.size())
         .mapToObj(i ->
             new Row(

@@ -2,6 +2,7 @@ package io.gridfold.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.gridfold.http.text.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -5,6 +5,15 @@ import static io.gridfold.http.TestNode.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.http.client.Right;
+import io.gridfold.http.client.Tokens;
+import io.gridfold.http.exchange.Authenticator;
+import io.gridfold.http.exchange.Connection;
+import io.gridfold.http.exchange.HttpSettings;
+import io.gridfold.http.exchange.Route;
+import io.gridfold.http.exchange.Router;
+import io.gridfold.http.exchange.ServerState;
+import io.gridfold.http.socket.HttpLimits;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpMethod;
@@ -222,7 +231,7 @@ class FairnessTest {
   @Test
   void aPipelineGivesWayToTheOtherConnectionsOfItsLoop() {
     HttpSettings settings = TestNode.settings(null, Tokens.NONE, MEMORY_BYTES);
-    var shared = new Shared(settings, settings.meters(), TestNode.LIMITS, node.service);
+    var shared = new ServerState(settings, settings.meters(), TestNode.LIMITS, node.service);
     var served = new AtomicInteger();
     Route.Endpoint counting =
         (exchange, _) -> {

@@ -44,37 +44,37 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** A brute-force service in memory, whose answers a test can hold back or turn into refusals. */
-final class MemoryService implements Service {
+public final class MemoryService implements Service {
   volatile List<String> obstacles = List.of("The ledger would have no majority of sound members.");
-  volatile List<Home> homes = List.of();
+  public volatile List<Home> homes = List.of();
   volatile int earlyCuts;
   volatile long doubtedCut = Long.MAX_VALUE;
   volatile int expiredRows;
 
-  record Reading(String sensor, long time, int lat, int lon, long value) {}
+  public record Reading(String sensor, long time, int lat, int lon, long value) {}
 
-  static final long ROW_NANOS = 1_000_000;
+  public static final long ROW_NANOS = 1_000_000;
   private static final int PAGE_ROWS = 1000;
 
-  final Map<String, Set<Reading>> readings = new TreeMap<>();
+  public final Map<String, Set<Reading>> readings = new TreeMap<>();
   final List<String> calls = new CopyOnWriteArrayList<>();
-  final List<CompletableFuture<?>> held = new CopyOnWriteArrayList<>();
-  final AtomicInteger queries = new AtomicInteger();
-  final AtomicInteger pages = new AtomicInteger();
-  final AtomicInteger openExports = new AtomicInteger();
-  volatile String clusterId = "00c0ffee00c0ffee";
+  public final List<CompletableFuture<?>> held = new CopyOnWriteArrayList<>();
+  public final AtomicInteger queries = new AtomicInteger();
+  public final AtomicInteger pages = new AtomicInteger();
+  public final AtomicInteger openExports = new AtomicInteger();
+  public volatile String clusterId = "00c0ffee00c0ffee";
   volatile InstantSource clock = InstantSource.system();
   volatile boolean clocksDisagree;
   volatile boolean wasFrozen;
-  volatile long adminCut;
-  volatile Sending lastSending;
+  public volatile long adminCut;
+  public volatile Sending lastSending;
   volatile long tokensDigest;
-  volatile Refusal refusal;
-  volatile boolean checking;
+  public volatile Refusal refusal;
+  public volatile boolean checking;
   volatile String overloaded = "";
-  volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
+  public volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
   volatile int failingPage = -1;
-  volatile int exportRepeats = 1;
+  public volatile int exportRepeats = 1;
   private final Map<String, Long> retention = new HashMap<>();
   private long cut = 1;
 
@@ -183,7 +183,7 @@ final class MemoryService implements Service {
             || Geometry.holds(selection.regions().get(place), r.lon, r.lat));
   }
 
-  static Totals scan(Iterable<Reading> all, Buckets buckets) {
+  public static Totals scan(Iterable<Reading> all, Buckets buckets) {
     var totals = new Totals(buckets.count());
     for (Reading r : all) {
       if (buckets.bounds().contains(r.lon, r.lat, r.time)) {
@@ -278,7 +278,7 @@ final class MemoryService implements Service {
             .toList());
   }
 
-  final Map<String, Tags> declared = new ConcurrentHashMap<>();
+  public final Map<String, Tags> declared = new ConcurrentHashMap<>();
 
   @Override
   public Tags tags(String dataset) {

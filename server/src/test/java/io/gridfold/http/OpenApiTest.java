@@ -5,6 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import io.gridfold.http.client.Tokens;
+import io.gridfold.http.exchange.HttpSettings;
+import io.gridfold.http.exchange.Route;
+import io.gridfold.http.exchange.ServerState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -108,7 +112,7 @@ class OpenApiTest {
     }
     var served = new TreeSet<String>();
     HttpSettings settings = TestNode.settings(null, Tokens.NONE, 1);
-    var shared = new Shared(settings, settings.meters(), TestNode.LIMITS, new MemoryService());
+    var shared = new ServerState(settings, settings.meters(), TestNode.LIMITS, new MemoryService());
     for (Route route : Routes.of(settings, node.service, shared)) {
       if (!PAGE_PATHS.contains(route.path())) {
         String right = route.right() == null ? "" : route.right().word();

@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
+import io.gridfold.http.socket.HttpLimits;
+import io.gridfold.http.text.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -4,6 +4,8 @@ import static io.gridfold.http.TestNode.SPEED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.http.client.RateLimit;
+import io.gridfold.http.client.Tokens;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;

@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 
 /** A client that sends exactly the bytes that a test gives it. */
-final class RawClient implements AutoCloseable {
+public final class RawClient implements AutoCloseable {
   private final Socket socket;
   private final InputStream in;
 
@@ -20,24 +20,24 @@ final class RawClient implements AutoCloseable {
     this(new Socket(InetAddress.getLoopbackAddress(), port));
   }
 
-  RawClient(Socket socket) throws IOException {
+  public RawClient(Socket socket) throws IOException {
     this.socket = socket;
     socket.setSoTimeout(30_000);
     socket.setTcpNoDelay(true);
     in = new BufferedInputStream(socket.getInputStream());
   }
 
-  RawClient send(String text) throws IOException {
+  public RawClient send(String text) throws IOException {
     socket.getOutputStream().write(text.getBytes(StandardCharsets.ISO_8859_1));
     return this;
   }
 
-  RawClient get(String path) throws IOException {
+  public RawClient get(String path) throws IOException {
     return send("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n");
   }
 
   /** Sends the head of a CSV write, with more header lines. */
-  RawClient post(String headers) throws IOException {
+  public RawClient post(String headers) throws IOException {
     return send(
         "POST "
             + TestNode.SPEED
@@ -46,7 +46,7 @@ final class RawClient implements AutoCloseable {
             + "\r\n\r\n");
   }
 
-  RawClient endInput() throws IOException {
+  public RawClient endInput() throws IOException {
     socket.shutdownOutput();
     return this;
   }
@@ -63,7 +63,7 @@ final class RawClient implements AutoCloseable {
   }
 
   /** Reads a reply's head, and its body unless that is a stream. */
-  TestNode.Reply reply() throws IOException {
+  public TestNode.Reply reply() throws IOException {
     int status = Integer.parseInt(line().substring(9, 12));
     var fields = new HashMap<String, List<String>>();
     for (String line = line(); !line.isEmpty(); line = line()) {
@@ -75,14 +75,14 @@ final class RawClient implements AutoCloseable {
         status, headers, in.readNBytes((int) headers.firstValueAsLong("content-length").orElse(0)));
   }
 
-  String chunk() throws IOException {
+  public String chunk() throws IOException {
     byte[] bytes = in.readNBytes(Integer.parseInt(line(), 16));
     line();
     return new String(bytes, StandardCharsets.UTF_8);
   }
 
   /** Waits for the server to close, and gives the number of bytes that came before. */
-  long drain() throws IOException {
+  public long drain() throws IOException {
     return in.transferTo(OutputStream.nullOutputStream());
   }
 

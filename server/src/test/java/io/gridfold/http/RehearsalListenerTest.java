@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.Meters;
+import io.gridfold.http.client.Tokens;
+import io.gridfold.http.exchange.HttpSettings;
+import io.gridfold.http.exchange.Origins;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.http.client.Tokens;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;

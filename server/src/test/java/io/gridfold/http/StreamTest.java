@@ -9,7 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
-import io.gridfold.input.BackupReader;
+import io.gridfold.http.socket.HttpLimits;
+import io.gridfold.input.export.BackupReader;
 import io.gridfold.reading.Totals;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -4,6 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.Meters;
+import io.gridfold.http.client.Tokens;
+import io.gridfold.http.exchange.HttpSettings;
+import io.gridfold.http.exchange.Origins;
+import io.gridfold.http.socket.HttpLimits;
 import io.gridfold.runtime.HalfOpenEpoll;
 import io.gridfold.store.Counters;
 import io.netty.channel.EventLoopGroup;
@@ -40,21 +44,21 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A real server on a free loopback port, over a {@link MemoryService}, and a client for it. */
-final class TestNode implements AutoCloseable {
+public final class TestNode implements AutoCloseable {
   private static final Executor WORKERS = task -> Thread.ofPlatform().daemon().start(task);
 
-  static final Instant NOW = Instant.parse("2027-01-05T08:00:01.234Z");
-  static final String SPEED = "/v1/datasets/speed";
-  static final String HEADER = "sensor,time,lat,lon,value\n";
-  static final HttpLimits LIMITS = HttpLimits.forMemory(1 << 30);
+  public static final Instant NOW = Instant.parse("2027-01-05T08:00:01.234Z");
+  public static final String SPEED = "/v1/datasets/speed";
+  public static final String HEADER = "sensor,time,lat,lon,value\n";
+  public static final HttpLimits LIMITS = HttpLimits.forMemory(1 << 30);
 
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  record Reply(int status, java.net.http.HttpHeaders headers, byte[] bytes) {
-    String text() {
+  public record Reply(int status, java.net.http.HttpHeaders headers, byte[] bytes) {
+    public String text() {
       return new String(bytes, StandardCharsets.UTF_8);
     }
 
@@ -62,21 +66,21 @@ final class TestNode implements AutoCloseable {
       return JSON.readTree(bytes);
     }
 
-    JsonNode ok() {
+    public JsonNode ok() {
       assertEquals(200, status, text());
       return json();
     }
 
-    String header(String name) {
+    public String header(String name) {
       return headers.firstValue(name).orElse(null);
     }
 
-    void refused(int expectedStatus, String words) {
+    public void refused(int expectedStatus, String words) {
       refused(expectedStatus, words, json().path("error"));
     }
 
     /** On InfluxDB 1's path, {@code error} is text, and the details stand beside it. */
-    void refusedAsInflux1(int expectedStatus, String words) {
+    public void refusedAsInflux1(int expectedStatus, String words) {
       assertTrue(json().path("error").isString(), text());
       refused(expectedStatus, words, json());
     }
@@ -88,26 +92,26 @@ final class TestNode implements AutoCloseable {
     }
   }
 
-  final MemoryService service = new MemoryService();
-  final List<String> log = new CopyOnWriteArrayList<>();
-  final Counters counters = new Counters();
-  final HttpServer server;
+  public final MemoryService service = new MemoryService();
+  public final List<String> log = new CopyOnWriteArrayList<>();
+  public final Counters counters = new Counters();
+  public final HttpServer server;
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, HalfOpenEpoll.newFactory());
 
-  TestNode() {
+  public TestNode() {
     this(Tokens.NONE, LIMITS, 256 << 20, InstantSource.fixed(NOW));
   }
 
-  TestNode(HttpLimits limits, long memoryBytes) {
+  public TestNode(HttpLimits limits, long memoryBytes) {
     this(Tokens.NONE, limits, memoryBytes, InstantSource.fixed(NOW));
   }
 
-  TestNode(Tokens tokens, HttpLimits limits, long memoryBytes, InstantSource clock) {
+  public TestNode(Tokens tokens, HttpLimits limits, long memoryBytes, InstantSource clock) {
     this(tokens, Origins.of(List.of()), limits, memoryBytes, clock);
   }
 
-  TestNode(
+  public TestNode(
       Tokens tokens, Origins origins, HttpLimits limits, long memoryBytes, InstantSource clock) {
     service.clock = clock;
     try {
@@ -119,7 +123,7 @@ final class TestNode implements AutoCloseable {
     }
   }
 
-  static HttpSettings settings(EventLoopGroup loops, Tokens tokens, long memoryBytes) {
+  public static HttpSettings settings(EventLoopGroup loops, Tokens tokens, long memoryBytes) {
     return settings(
         loops, tokens, Origins.of(List.of()), memoryBytes, Meters.NONE, new ArrayList<>());
   }
@@ -149,7 +153,7 @@ final class TestNode implements AutoCloseable {
   }
 
   /** New connections use TLS from now on. Gives a context that trusts the certificate. */
-  SSLContext useTls(Path folder) throws Exception {
+  public SSLContext useTls(Path folder) throws Exception {
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     var command = new ArrayList<>(List.of(keytool, "-genkeypair", "-keyalg", "EC"));
     command.addAll(List.of("-dname", "CN=node", "-keystore", "keys", "-storepass", "secret"));
@@ -170,19 +174,19 @@ final class TestNode implements AutoCloseable {
     return "http://127.0.0.1:" + server.port();
   }
 
-  Reply get(String path, String... headers) {
+  public Reply get(String path, String... headers) {
     return send("GET", path, new byte[0], headers);
   }
 
-  Reply write(String rows) {
+  public Reply write(String rows) {
     return send("POST", SPEED + "/readings", HEADER + rows, "Content-Type", "text/csv");
   }
 
-  Reply send(String method, String path, String body, String... headers) {
+  public Reply send(String method, String path, String body, String... headers) {
     return send(method, path, body.getBytes(StandardCharsets.UTF_8), headers);
   }
 
-  Reply send(String method, String path, byte[] body, String... headers) {
+  public Reply send(String method, String path, byte[] body, String... headers) {
     var request =
         HttpRequest.newBuilder(URI.create(url() + path))
             .method(method, BodyPublishers.ofByteArray(body));
@@ -197,11 +201,11 @@ final class TestNode implements AutoCloseable {
     return new Reply(response.statusCode(), response.headers(), response.body());
   }
 
-  RawClient connect() throws IOException {
+  public RawClient connect() throws IOException {
     return new RawClient(server.port());
   }
 
-  static byte[] gzip(byte[] bytes) throws IOException {
+  public static byte[] gzip(byte[] bytes) throws IOException {
     var packed = new ByteArrayOutputStream();
     try (var out = new GZIPOutputStream(packed)) {
       out.write(bytes);
@@ -209,7 +213,8 @@ final class TestNode implements AutoCloseable {
     return packed.toByteArray();
   }
 
-  static void eventually(String what, BooleanSupplier condition) throws InterruptedException {
+  public static void eventually(String what, BooleanSupplier condition)
+      throws InterruptedException {
     for (int waits = 0; !condition.getAsBoolean(); waits++) {
       assertTrue(waits < 6000, "never happened: " + what);
       Thread.sleep(5);

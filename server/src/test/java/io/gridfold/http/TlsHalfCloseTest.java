@@ -4,6 +4,7 @@ import static io.gridfold.http.TestNode.SPEED;
 import static io.gridfold.http.TestNode.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.gridfold.http.exchange.Connection;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;

@@ -2,6 +2,8 @@ package io.gridfold.input;
 
 import static io.gridfold.input.Inputs.assertRefused;
 
+import io.gridfold.input.export.CsvExport;
+import io.gridfold.input.row.InputFormat;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 

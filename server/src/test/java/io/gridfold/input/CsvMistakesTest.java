@@ -1,10 +1,12 @@
 package io.gridfold.input;
 
-import static io.gridfold.input.InputFormat.CSV;
 import static io.gridfold.input.Inputs.assertRefused;
 import static io.gridfold.input.Inputs.read;
+import static io.gridfold.input.row.InputFormat.CSV;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.gridfold.input.export.CsvExport;
+import io.gridfold.input.row.Parsed;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
 import java.nio.charset.StandardCharsets;

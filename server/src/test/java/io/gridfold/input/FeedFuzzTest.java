@@ -3,6 +3,9 @@ package io.gridfold.input;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.text.Decimals;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -16,7 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Writes random readings as feeds do. Whole, they must read back as they were made. Spoiled, they
- * must read as they do with no plain rows, and fail with nothing but a {@link BadInputException}.
+ * must read as they do with no plain rows, and fail with nothing but a {@code BadInputException}.
  * The properties {@code fuzz.trials} and {@code fuzz.seed} give a longer run.
  */
 class FeedFuzzTest {

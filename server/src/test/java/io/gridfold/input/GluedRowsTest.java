@@ -1,8 +1,8 @@
 package io.gridfold.input;
 
-import static io.gridfold.input.InputFormat.CSV;
 import static io.gridfold.input.Inputs.assertRefused;
 import static io.gridfold.input.Inputs.read;
+import static io.gridfold.input.row.InputFormat.CSV;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.junit.jupiter.api.Test;

@@ -3,6 +3,9 @@ package io.gridfold.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvReader;
+import io.gridfold.input.export.CsvExport;
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.InputOptions;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;

@@ -1,15 +1,16 @@
 package io.gridfold.input;
 
-import static io.gridfold.input.InputFormat.CSV;
-import static io.gridfold.input.InputFormat.LINE;
-import static io.gridfold.input.InputFormat.NDJSON;
 import static io.gridfold.input.Inputs.assertRefused;
 import static io.gridfold.input.Inputs.parse;
 import static io.gridfold.input.Inputs.read;
 import static io.gridfold.input.Inputs.show;
 import static io.gridfold.input.Inputs.utf8;
+import static io.gridfold.input.row.InputFormat.CSV;
+import static io.gridfold.input.row.InputFormat.LINE;
+import static io.gridfold.input.row.InputFormat.NDJSON;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.gridfold.input.row.Parsed;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;

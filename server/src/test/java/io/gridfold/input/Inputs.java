@@ -4,6 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.row.Parsed;
+import io.gridfold.input.text.BadInputException;
 import io.gridfold.reading.Rows;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,12 +22,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Reads every test input both whole and as a stream, and insists that the two agree. */
-final class Inputs {
-  static final long NOW = Instant.parse("2027-12-01T00:00:00Z").toEpochMilli();
+public final class Inputs {
+  public static final long NOW = Instant.parse("2027-12-01T00:00:00Z").toEpochMilli();
 
   private Inputs() {}
 
-  static InputOptions options(String... pairs) {
+  public static InputOptions options(String... pairs) {
     return InputOptions.of(
             Arrays.stream(pairs)
                 .map(pair -> pair.split("=", 2))
@@ -31,11 +35,11 @@ final class Inputs {
         .forDataset("speed");
   }
 
-  static byte[] utf8(String text) {
+  public static byte[] utf8(String text) {
     return text.getBytes(StandardCharsets.UTF_8);
   }
 
-  static Parsed parse(InputFormat format, byte[] body, String... pairs) {
+  public static Parsed parse(InputFormat format, byte[] body, String... pairs) {
     Parsed whole = Input.parse(format, options(pairs), body, NOW);
     List<Parsed> batches = stream(format, body, pairs);
     assertEquals(
@@ -47,11 +51,11 @@ final class Inputs {
     return whole;
   }
 
-  static List<String> read(InputFormat format, String body, String... pairs) {
+  public static List<String> read(InputFormat format, String body, String... pairs) {
     return show(parse(format, utf8(body), pairs).rows());
   }
 
-  static void assertRefused(
+  public static void assertRefused(
       long line, String cause, InputFormat format, String body, String... pairs) {
     var whole =
         assertThrows(
@@ -62,7 +66,7 @@ final class Inputs {
     assertTrue(whole.getMessage().contains(cause), whole.getMessage());
   }
 
-  static List<String> show(Rows rows) {
+  public static List<String> show(Rows rows) {
     return IntStream.range(0, rows.size())
         .mapToObj(row ->
             "%s %s %d %d %d"

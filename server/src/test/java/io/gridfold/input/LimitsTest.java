@@ -2,6 +2,7 @@ package io.gridfold.input;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.gridfold.input.row.InputFormat;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;

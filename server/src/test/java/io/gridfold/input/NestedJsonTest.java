@@ -1,11 +1,13 @@
 package io.gridfold.input;
 
-import static io.gridfold.input.InputFormat.JSON;
-import static io.gridfold.input.InputFormat.NDJSON;
 import static io.gridfold.input.Inputs.assertRefused;
 import static io.gridfold.input.Inputs.read;
+import static io.gridfold.input.row.InputFormat.JSON;
+import static io.gridfold.input.row.InputFormat.NDJSON;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.Parsed;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;

@@ -1,18 +1,22 @@
 package io.gridfold.input;
 
-import static io.gridfold.input.InputFormat.CSV;
-import static io.gridfold.input.InputFormat.JSON;
-import static io.gridfold.input.InputFormat.LINE;
-import static io.gridfold.input.InputFormat.NDJSON;
 import static io.gridfold.input.Inputs.assertRefused;
 import static io.gridfold.input.Inputs.parse;
 import static io.gridfold.input.Inputs.read;
 import static io.gridfold.input.Inputs.show;
 import static io.gridfold.input.Inputs.utf8;
+import static io.gridfold.input.row.InputFormat.CSV;
+import static io.gridfold.input.row.InputFormat.JSON;
+import static io.gridfold.input.row.InputFormat.LINE;
+import static io.gridfold.input.row.InputFormat.NDJSON;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.input.export.CsvExport;
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.Parsed;
+import io.gridfold.input.text.BadInputException;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
 import java.nio.charset.StandardCharsets;

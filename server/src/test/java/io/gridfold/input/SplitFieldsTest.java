@@ -1,9 +1,9 @@
 package io.gridfold.input;
 
-import static io.gridfold.input.InputFormat.CSV;
-import static io.gridfold.input.InputFormat.NDJSON;
 import static io.gridfold.input.Inputs.assertRefused;
 import static io.gridfold.input.Inputs.read;
+import static io.gridfold.input.row.InputFormat.CSV;
+import static io.gridfold.input.row.InputFormat.NDJSON;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;

@@ -1,11 +1,13 @@
 package io.gridfold.input;
 
-import static io.gridfold.input.InputFormat.CSV;
 import static io.gridfold.input.Inputs.parse;
 import static io.gridfold.input.Inputs.show;
 import static io.gridfold.input.Inputs.utf8;
+import static io.gridfold.input.row.InputFormat.CSV;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.gridfold.input.row.Parsed;
+import io.gridfold.input.text.BadInputException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,11 +1,13 @@
 package io.gridfold.input;
 
-import static io.gridfold.input.InputFormat.CSV;
 import static io.gridfold.input.Inputs.assertRefused;
 import static io.gridfold.input.Inputs.read;
+import static io.gridfold.input.row.InputFormat.CSV;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.input.row.Parsed;
+import io.gridfold.input.text.BadInputException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

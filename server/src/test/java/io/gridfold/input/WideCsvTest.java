@@ -1,12 +1,14 @@
 package io.gridfold.input;
 
-import static io.gridfold.input.InputFormat.CSV;
 import static io.gridfold.input.Inputs.assertRefused;
 import static io.gridfold.input.Inputs.read;
+import static io.gridfold.input.row.InputFormat.CSV;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.text.BadInputException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;

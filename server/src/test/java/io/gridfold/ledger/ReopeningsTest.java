@@ -3,6 +3,8 @@ package io.gridfold.ledger;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.ledger.map.Change;
+import io.gridfold.ledger.map.Dataset;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

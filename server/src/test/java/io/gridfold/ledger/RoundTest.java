@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.ledger.map.Voters;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 
 import io.gridfold.intake.Chunk;
-import io.gridfold.ledger.Shape;
-import io.gridfold.ledger.Tiling;
+import io.gridfold.ledger.map.Shape;
+import io.gridfold.ledger.map.Tiling;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;

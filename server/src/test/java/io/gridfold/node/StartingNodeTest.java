@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.gridfold.env.Env;
+import io.gridfold.node.folder.Identity;
 import io.gridfold.runtime.FileDisk;
 import java.nio.file.Path;
 import java.util.List;

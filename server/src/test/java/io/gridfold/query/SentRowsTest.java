@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.StoredRows;
-import io.gridfold.tile.Crowd;
+import io.gridfold.tile.read.HashPasses;
 import org.junit.jupiter.api.Test;
 
 class SentRowsTest {
@@ -22,7 +22,8 @@ class SentRowsTest {
         page.add("meter", 1_000, 1, 1, value);
       }
       Rows rows = page.build();
-      var _ = sent.unsentOfCrowd(StoredRows.of(rows, 1).keep(row -> Crowd.passOf(rows, row) == 0));
+      var _ =
+          sent.unsentOfCrowd(StoredRows.of(rows, 1).keep(row -> HashPasses.passOf(rows, row) == 0));
     }
     assertFalse(sent.beginAgain(), "the known issue is gone");
     abort("A known issue: the export cannot go on from another replica");

@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.gridfold.cell.Locator;
-import io.gridfold.cell.LocatorWriter;
+import io.gridfold.cell.repeat.Locator;
+import io.gridfold.cell.repeat.LocatorWriter;
 import io.gridfold.env.DamagedFileException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -6,7 +6,7 @@ import io.gridfold.env.Env;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.IdentityMessage.Greeting;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.cut.LedgerView;
 import io.gridfold.peer.Peers;
 
 /** Consensus behind a node's {@link RaftFence}, with nothing else of the node. */

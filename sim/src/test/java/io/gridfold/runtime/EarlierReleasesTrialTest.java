@@ -6,14 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Service;
-import io.gridfold.control.ControlMessage.Heartbeats;
+import io.gridfold.control.health.ControlMessage.Heartbeats;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Voucher;
 import io.gridfold.identity.Contacts;
-import io.gridfold.ledger.ClusterMap;
-import io.gridfold.ledger.Feature;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Feature;
 import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.reading.Box;

@@ -6,15 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.ClusterStatus;
-import io.gridfold.control.ControlMessage;
+import io.gridfold.control.health.ControlMessage;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.store.StoredTile;
-import io.gridfold.tile.Holdings;
-import io.gridfold.tile.Loads;
 import io.gridfold.tile.TileMessage;
+import io.gridfold.tile.replica.Holdings;
+import io.gridfold.tile.replica.Loads;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;

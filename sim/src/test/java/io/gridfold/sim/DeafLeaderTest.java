@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.consensus.ConsensusMessage.RaftHandOver;
-import io.gridfold.control.ControlMessage.Heartbeats;
+import io.gridfold.control.health.ControlMessage.Heartbeats;
 import io.gridfold.sim.cluster.Health;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;

@@ -10,7 +10,7 @@ import io.gridfold.api.Service;
 import io.gridfold.api.Service.Written;
 import io.gridfold.intake.IntakeMessage.Append;
 import io.gridfold.intake.IntakeMessage.Appended;
-import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.cut.LedgerView;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.RowsBuilder;

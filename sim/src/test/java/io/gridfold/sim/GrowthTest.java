@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.gridfold.control.ControlMessage.TellSeen;
+import io.gridfold.control.health.ControlMessage.TellSeen;
 import io.gridfold.identity.IdentityMessage.WhoAreYou;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.sim.cluster.Growing;

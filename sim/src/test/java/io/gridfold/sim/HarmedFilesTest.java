@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.consensus.Remembered;
 import io.gridfold.env.Disk;
-import io.gridfold.node.Salvage;
+import io.gridfold.node.salvage.Salvage;
 import io.gridfold.reading.Rows;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.Reading;

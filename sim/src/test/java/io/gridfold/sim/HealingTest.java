@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Export;
-import io.gridfold.control.ControlMessage;
+import io.gridfold.control.health.ControlMessage;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Client.Outcome;

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Service;
 import io.gridfold.cell.Tail;
 import io.gridfold.env.HeapShare;
-import io.gridfold.hot.SensorIds;
+import io.gridfold.hot.slab.SensorIds;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Selection;

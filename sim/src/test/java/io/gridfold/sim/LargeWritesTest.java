@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.env.HeapShare;
-import io.gridfold.ledger.NodeInfo.MachineShare;
+import io.gridfold.ledger.map.NodeInfo.MachineShare;
 import io.gridfold.merge.MergeMessage.Slices;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.sim.check.Batch;

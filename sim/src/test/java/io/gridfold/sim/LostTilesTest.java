@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import io.gridfold.env.Disk;
-import io.gridfold.node.Salvage;
+import io.gridfold.node.salvage.Salvage;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Rig;

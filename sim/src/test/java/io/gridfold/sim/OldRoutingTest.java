@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.intake.Chunk;
 import io.gridfold.intake.IntakeMessage;
-import io.gridfold.ledger.ChunkKey;
-import io.gridfold.ledger.TileSet;
+import io.gridfold.ledger.map.ChunkKey;
+import io.gridfold.ledger.map.TileSet;
 import io.gridfold.sim.check.Dataset;
 import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.cluster.Member;

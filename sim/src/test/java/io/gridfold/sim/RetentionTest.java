@@ -9,7 +9,7 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import io.gridfold.api.Service;
 import io.gridfold.api.Service.Written;
-import io.gridfold.node.Salvage;
+import io.gridfold.node.salvage.Salvage;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.gridfold.control.ControlMessage.TellSeen;
+import io.gridfold.control.health.ControlMessage.TellSeen;
 import io.gridfold.sim.cluster.Growing;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.SimDisk;

@@ -9,7 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.consensus.ConsensusMessage.RaftAppend;
 import io.gridfold.env.Disk;
 import io.gridfold.env.NodeId;
-import io.gridfold.node.Salvage;
+import io.gridfold.node.salvage.Salvage;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
 import io.gridfold.runtime.FileDisk;

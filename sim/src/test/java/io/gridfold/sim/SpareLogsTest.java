@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.Disk;
-import io.gridfold.intake.LogFile;
-import io.gridfold.intake.LogScan;
+import io.gridfold.intake.log.LogFile;
+import io.gridfold.intake.log.LogScan;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;

@@ -9,10 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.RestoreStep;
-import io.gridfold.control.ControlMessage.Heartbeats;
+import io.gridfold.control.health.ControlMessage.Heartbeats;
 import io.gridfold.ledger.LedgerMessage.TellCut;
 import io.gridfold.ledger.LedgerMessage.TimedCut;
-import io.gridfold.node.Salvage;
+import io.gridfold.node.salvage.Salvage;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
 import io.gridfold.runtime.FileDisk;

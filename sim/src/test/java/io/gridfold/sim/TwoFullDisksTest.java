@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
-import io.gridfold.ledger.LedgerView;
-import io.gridfold.ledger.StreamInfo;
-import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.cut.LedgerView;
+import io.gridfold.ledger.map.StreamInfo;
+import io.gridfold.ledger.map.Tile;
 import io.gridfold.merge.MergeMessage;
 import io.gridfold.sim.check.Attempt;
 import io.gridfold.sim.check.Batch;

@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.admission.Flow;
 import io.gridfold.api.Refusal;
-import io.gridfold.intake.Flow;
 import io.gridfold.intake.IntakeMessage.Append;
 import io.gridfold.ledger.LedgerMessage.TimedCut;
 import io.gridfold.reading.Box;

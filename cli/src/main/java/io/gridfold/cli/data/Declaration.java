@@ -3,8 +3,8 @@ package io.gridfold.cli.data;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
-import io.gridfold.input.TagsJson;
-import io.gridfold.input.WrittenFor;
+import io.gridfold.input.text.TagsJson;
+import io.gridfold.input.text.WrittenFor;
 import io.gridfold.reading.Tags;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package io.gridfold.cli.data;
 
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.Query;
-import io.gridfold.input.TagsJson;
+import io.gridfold.input.text.TagsJson;
 import io.gridfold.reading.Tags;
 import tools.jackson.databind.JsonNode;
 

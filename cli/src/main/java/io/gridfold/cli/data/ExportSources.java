@@ -3,7 +3,7 @@ package io.gridfold.cli.data;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
-import io.gridfold.input.Decimals;
+import io.gridfold.input.text.Decimals;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Unrestored;

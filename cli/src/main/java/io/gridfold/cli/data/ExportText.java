@@ -1,14 +1,14 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.cli.parquet.ParquetOutput;
-import io.gridfold.input.BadInputException;
-import io.gridfold.input.CsvExport;
-import io.gridfold.input.Decimals;
 import io.gridfold.input.Input;
-import io.gridfold.input.InputFormat;
-import io.gridfold.input.InputOptions;
-import io.gridfold.input.StoredReadings;
-import io.gridfold.input.Times;
+import io.gridfold.input.export.CsvExport;
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.text.BadInputException;
+import io.gridfold.input.text.Decimals;
+import io.gridfold.input.text.StoredReadings;
+import io.gridfold.input.text.Times;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.io.BufferedInputStream;

@@ -2,8 +2,8 @@ package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
 import io.gridfold.cli.repository.Moment;
-import io.gridfold.input.BackupReader;
-import io.gridfold.input.BadInputException;
+import io.gridfold.input.export.BackupReader;
+import io.gridfold.input.text.BadInputException;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import java.io.IOException;

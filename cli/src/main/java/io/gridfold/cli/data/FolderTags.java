@@ -1,7 +1,7 @@
 package io.gridfold.cli.data;
 
-import io.gridfold.input.BadInputException;
-import io.gridfold.input.InputOptions;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.text.BadInputException;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tag;
 import io.gridfold.reading.Tags;

@@ -1,6 +1,6 @@
 package io.gridfold.cli.data;
 
-import io.gridfold.input.ExportStart;
+import io.gridfold.input.export.ExportStart;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;

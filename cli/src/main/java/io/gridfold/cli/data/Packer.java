@@ -1,6 +1,6 @@
 package io.gridfold.cli.data;
 
-import io.gridfold.input.StoredReadings;
+import io.gridfold.input.text.StoredReadings;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;

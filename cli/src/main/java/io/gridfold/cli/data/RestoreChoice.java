@@ -1,9 +1,9 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
-import io.gridfold.http.TimeRange;
-import io.gridfold.input.BadInputException;
-import io.gridfold.ledger.Quantities;
+import io.gridfold.http.text.TimeRange;
+import io.gridfold.input.text.BadInputException;
+import io.gridfold.ledger.map.Quantities;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;

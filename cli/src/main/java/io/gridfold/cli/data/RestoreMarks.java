@@ -4,7 +4,7 @@ import io.gridfold.api.Service;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
-import io.gridfold.input.TagsJson;
+import io.gridfold.input.text.TagsJson;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Unrestored;

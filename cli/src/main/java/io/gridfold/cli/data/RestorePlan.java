@@ -1,7 +1,7 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
-import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.map.Dataset;
 import io.gridfold.reading.Hours;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;

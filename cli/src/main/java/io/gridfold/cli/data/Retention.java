@@ -2,7 +2,7 @@ package io.gridfold.cli.data;
 
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.Query;
-import io.gridfold.input.Times;
+import io.gridfold.input.text.Times;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

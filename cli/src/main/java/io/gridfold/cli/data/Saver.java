@@ -1,7 +1,7 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.client.Download;
-import io.gridfold.input.FastGzip;
+import io.gridfold.input.text.FastGzip;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

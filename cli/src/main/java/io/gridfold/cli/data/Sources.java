@@ -1,7 +1,7 @@
 package io.gridfold.cli.data;
 
-import io.gridfold.input.InputFormat;
-import io.gridfold.input.WholeGzip;
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.text.WholeGzip;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.FilterInputStream;

@@ -1,6 +1,6 @@
 package io.gridfold.cli.data;
 
-import io.gridfold.input.CsvExport;
+import io.gridfold.input.export.CsvExport;
 import java.io.IOException;
 import java.io.OutputStream;
 

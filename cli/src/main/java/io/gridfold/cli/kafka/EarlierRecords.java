@@ -4,7 +4,7 @@ import io.gridfold.cli.data.Target;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
-import io.gridfold.input.InputOptions;
+import io.gridfold.input.row.InputOptions;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.time.Duration;

@@ -4,7 +4,7 @@ import io.gridfold.cli.data.ClusterOptions;
 import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.cli.data.Target;
 import io.gridfold.cli.data.Uploader;
-import io.gridfold.input.InputOptions;
+import io.gridfold.input.row.InputOptions;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.data.ReadOptions;
-import io.gridfold.input.InputOptions;
-import io.gridfold.input.NamedTags;
-import io.gridfold.input.Parsed;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.row.NamedTags;
+import io.gridfold.input.row.Parsed;
 import java.io.IOException;
 import java.util.List;
 

@@ -1,13 +1,13 @@
 package io.gridfold.cli.kafka;
 
-import io.gridfold.input.BadInputException;
 import io.gridfold.input.ExportSeal;
-import io.gridfold.input.ExportStart;
 import io.gridfold.input.Input;
-import io.gridfold.input.InputFormat;
-import io.gridfold.input.InputOptions;
-import io.gridfold.input.Parsed;
-import io.gridfold.input.Quantity;
+import io.gridfold.input.export.ExportStart;
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.row.Parsed;
+import io.gridfold.input.row.Quantity;
+import io.gridfold.input.text.BadInputException;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.io.ByteArrayInputStream;

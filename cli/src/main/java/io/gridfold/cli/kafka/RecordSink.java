@@ -3,7 +3,7 @@ package io.gridfold.cli.kafka;
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.cli.data.Uploader;
-import io.gridfold.input.Parsed;
+import io.gridfold.input.row.Parsed;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

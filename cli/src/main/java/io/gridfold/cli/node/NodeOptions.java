@@ -1,9 +1,9 @@
 package io.gridfold.cli.node;
 
 import io.gridfold.env.NodeId;
-import io.gridfold.http.Origins;
+import io.gridfold.http.exchange.Origins;
 import io.gridfold.identity.Contacts;
-import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.runtime.transport.HostPort;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import io.gridfold.api.CertificateWarnings;
 import io.gridfold.env.Meters;
 import io.gridfold.env.NodeId;
 import io.gridfold.http.HttpServer;
-import io.gridfold.http.Tokens;
+import io.gridfold.http.client.Tokens;
 import io.gridfold.node.Node;
 import io.gridfold.runtime.Certificates;
 import io.gridfold.runtime.SecurityFolder;

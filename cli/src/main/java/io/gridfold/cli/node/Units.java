@@ -1,6 +1,6 @@
 package io.gridfold.cli.node;
 
-import io.gridfold.input.Times;
+import io.gridfold.input.text.Times;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;

@@ -3,8 +3,8 @@ package io.gridfold.cli.security;
 import static io.gridfold.cli.security.SecretsFolder.write;
 
 import io.gridfold.cli.node.Names;
-import io.gridfold.http.Right;
-import io.gridfold.http.Tokens;
+import io.gridfold.http.client.Right;
+import io.gridfold.http.client.Tokens;
 import io.gridfold.runtime.SecurityFolder;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package io.gridfold.cli.security;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
-import io.gridfold.http.Tokens;
+import io.gridfold.http.client.Tokens;
 import io.gridfold.runtime.FileDisk;
 import io.gridfold.runtime.SecurityFolder;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.gridfold.cli.security;
 
 import io.gridfold.cli.node.Names;
-import io.gridfold.http.Right;
-import io.gridfold.http.Tokens;
+import io.gridfold.http.client.Right;
+import io.gridfold.http.client.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

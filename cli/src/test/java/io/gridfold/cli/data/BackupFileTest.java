@@ -8,8 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import io.gridfold.api.Service;
-import io.gridfold.input.BackupReader;
-import io.gridfold.input.BackupWriter;
+import io.gridfold.input.export.BackupReader;
+import io.gridfold.input.export.BackupWriter;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Unrestored;
 import java.io.ByteArrayOutputStream;

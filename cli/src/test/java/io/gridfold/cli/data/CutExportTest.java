@@ -6,13 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.gridfold.input.BadInputException;
-import io.gridfold.input.CsvExport;
 import io.gridfold.input.CsvStream;
 import io.gridfold.input.ExportSeal;
 import io.gridfold.input.Input;
-import io.gridfold.input.InputFormat;
-import io.gridfold.input.InputOptions;
+import io.gridfold.input.export.CsvExport;
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.text.BadInputException;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;

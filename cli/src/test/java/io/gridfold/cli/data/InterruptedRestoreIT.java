@@ -9,7 +9,7 @@ import io.gridfold.api.Service;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
 import io.gridfold.client.GridfoldException;
-import io.gridfold.input.BackupWriter;
+import io.gridfold.input.export.BackupWriter;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.net.InetAddress;

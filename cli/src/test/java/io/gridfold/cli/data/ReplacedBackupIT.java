@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Service;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
-import io.gridfold.input.BackupWriter;
+import io.gridfold.input.export.BackupWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

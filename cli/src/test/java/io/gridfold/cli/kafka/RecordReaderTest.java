@@ -3,8 +3,8 @@ package io.gridfold.cli.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.gridfold.input.InputOptions;
-import io.gridfold.input.Parsed;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.row.Parsed;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -44,12 +44,12 @@ class LimitsIT {
   /** Each holds a part of some share of the heap for as long as it lives. */
   private static final List<String> HOLDERS =
       List.of(
-          "http.Exchange",
-          "http.Watch",
+          "http.exchange.Exchange",
+          "http.query.Watch",
           "query.QueryGateway$Admitted",
           "query.Scatter",
-          "tile.Aggregator$Job",
-          "tile.Pinned");
+          "tile.read.Aggregator$Job",
+          "tile.read.Pinned");
 
   private final long now = System.currentTimeMillis();
   @AutoClose private TestCluster cluster;

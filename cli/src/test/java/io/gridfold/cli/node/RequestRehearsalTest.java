@@ -8,9 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
-import io.gridfold.http.HttpSettings;
-import io.gridfold.http.Origins;
-import io.gridfold.http.Tokens;
+import io.gridfold.http.client.Tokens;
+import io.gridfold.http.exchange.HttpSettings;
+import io.gridfold.http.exchange.Origins;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
 import io.gridfold.env.Loss;
-import io.gridfold.node.Salvage;
+import io.gridfold.node.salvage.Salvage;
 import io.gridfold.runtime.Fatal;
 import io.gridfold.runtime.FileDisk;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
-import io.gridfold.ledger.StoredLedger;
+import io.gridfold.ledger.cut.StoredLedger;
 import io.gridfold.runtime.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;

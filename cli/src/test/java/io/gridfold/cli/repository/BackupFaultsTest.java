@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.map.Dataset;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

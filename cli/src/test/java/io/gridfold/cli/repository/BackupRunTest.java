@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Service;
-import io.gridfold.input.BackupReader;
-import io.gridfold.input.BackupWriter;
+import io.gridfold.input.export.BackupReader;
+import io.gridfold.input.export.BackupWriter;
 import io.gridfold.reading.Hours;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tag;

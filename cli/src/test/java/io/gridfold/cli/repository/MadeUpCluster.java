@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Service;
 import io.gridfold.client.Refused;
-import io.gridfold.input.BackupWriter;
+import io.gridfold.input.export.BackupWriter;
 import io.gridfold.reading.Hours;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tag;

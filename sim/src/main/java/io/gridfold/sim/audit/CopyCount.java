@@ -1,14 +1,14 @@
 package io.gridfold.sim.audit;
 
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ChunkKey;
-import io.gridfold.ledger.ChunkRef;
-import io.gridfold.ledger.ChunkRun;
-import io.gridfold.ledger.CutLog;
-import io.gridfold.ledger.Gaps;
-import io.gridfold.ledger.LedgerView;
-import io.gridfold.ledger.StreamInfo;
-import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.cut.ChunkRef;
+import io.gridfold.ledger.cut.CutLog;
+import io.gridfold.ledger.cut.LedgerView;
+import io.gridfold.ledger.map.ChunkKey;
+import io.gridfold.ledger.map.ChunkRun;
+import io.gridfold.ledger.map.Gaps;
+import io.gridfold.ledger.map.StreamInfo;
+import io.gridfold.ledger.map.Tile;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;

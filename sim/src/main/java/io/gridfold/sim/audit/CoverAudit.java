@@ -1,8 +1,8 @@
 package io.gridfold.sim.audit;
 
-import io.gridfold.ledger.ClusterMap;
-import io.gridfold.ledger.Dataset;
-import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Dataset;
+import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
 import java.math.BigInteger;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.gridfold.sim.audit;
 
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.LedgerView;
-import io.gridfold.ledger.Voters;
+import io.gridfold.ledger.cut.LedgerView;
+import io.gridfold.ledger.map.Voters;
 import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.cluster.Member;

@@ -3,10 +3,10 @@ package io.gridfold.sim.audit;
 import static io.gridfold.env.Tuning.MILLIS;
 
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.Dataset;
-import io.gridfold.ledger.Feature;
-import io.gridfold.ledger.LedgerView;
-import io.gridfold.ledger.Voters;
+import io.gridfold.ledger.cut.LedgerView;
+import io.gridfold.ledger.map.Dataset;
+import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.Voters;
 import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Horizons;
 import io.gridfold.sim.check.Invariant;

@@ -4,7 +4,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
-import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.cut.LedgerView;
 import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;

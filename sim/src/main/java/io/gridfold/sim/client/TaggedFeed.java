@@ -10,7 +10,7 @@ import io.gridfold.api.Service.Written;
 import io.gridfold.breakdown.PlaceTallies;
 import io.gridfold.breakdown.TileTallies;
 import io.gridfold.breakdown.WindowTallies;
-import io.gridfold.input.WhereText;
+import io.gridfold.input.text.WhereText;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Breakdown;
 import io.gridfold.reading.Buckets;

@@ -8,7 +8,7 @@ import static java.util.stream.Collectors.toMap;
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.identity.Contacts;
-import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.cut.LedgerView;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.sim.check.Copies;
 import io.gridfold.sim.world.Host;

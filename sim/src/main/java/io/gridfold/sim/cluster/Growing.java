@@ -3,8 +3,8 @@ package io.gridfold.sim.cluster;
 import static io.gridfold.env.Tuning.MILLIS;
 
 import io.gridfold.api.ClusterStatus;
-import io.gridfold.ledger.LedgerView;
-import io.gridfold.ledger.Voters;
+import io.gridfold.ledger.cut.LedgerView;
+import io.gridfold.ledger.map.Voters;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,8 +3,8 @@ package io.gridfold.sim.drill;
 import static io.gridfold.env.Tuning.SECONDS;
 import static io.gridfold.sim.drill.Bill.SHRINK;
 
-import io.gridfold.ledger.ClusterMap;
-import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.cut.LedgerView;
+import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.reading.Box;
 import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.check.Report;

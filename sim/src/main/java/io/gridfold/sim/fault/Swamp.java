@@ -3,7 +3,7 @@ package io.gridfold.sim.fault;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
-import io.gridfold.control.ControlMessage.Heartbeats;
+import io.gridfold.control.health.ControlMessage.Heartbeats;
 import io.gridfold.env.Message;
 import io.gridfold.merge.MergeMessage.Slices;
 import io.gridfold.merge.Slice;

@@ -3,7 +3,7 @@ package io.gridfold.sim.load;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
-import io.gridfold.ledger.NodeInfo.MachineShare;
+import io.gridfold.ledger.map.NodeInfo.MachineShare;
 import io.gridfold.node.EarlyClients;
 import io.gridfold.node.Node;
 import io.gridfold.reading.Box;

@@ -3,7 +3,7 @@ package io.gridfold.sim.steps;
 import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Cluster;

@@ -1,8 +1,8 @@
 package io.gridfold.sim.steps;
 
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ClusterMap;
-import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.world.World;
 import java.util.List;

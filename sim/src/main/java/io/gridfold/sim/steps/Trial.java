@@ -4,8 +4,8 @@ import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ClusterMap;
-import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Tile;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Rig;

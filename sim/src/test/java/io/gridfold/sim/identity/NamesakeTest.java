@@ -9,7 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Service;
 import io.gridfold.consensus.ConsensusMessage;
 import io.gridfold.consensus.ConsensusMessage.RaftAppend;
-import io.gridfold.control.ControlMessage.TellReach;
+import io.gridfold.control.health.ControlMessage.TellReach;
 import io.gridfold.env.Message;
 import io.gridfold.intake.IntakeMessage.ChunkStored;
 import io.gridfold.intake.IntakeMessage.StoreChunk;

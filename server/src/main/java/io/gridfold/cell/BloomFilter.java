@@ -1,0 +1,90 @@
+package io.gridfold.cell;
+
+import io.gridfold.env.Turn;
+
+/**
+ * A Bloom filter of readings, with all of a reading's bits in one word. It spares the search for
+ * about 99 in 100 readings that it does not hold. That of a run never changes. Words are first read
+ * in a short loop of their own, so that their cache misses overlap.
+ */
+public final class BloomFilter {
+  private static final int ROWS_PER_WORD = 5;
+
+  private final long[] words;
+
+  /** In a {@code Sieve}, no row that was added to it is as late as this. */
+  long untilMillis = Long.MIN_VALUE;
+
+  public BloomFilter(int rows) {
+    words = new long[Math.ceilDiv(rows, ROWS_PER_WORD)];
+  }
+
+  void add(UnpackedRows draft) {
+    long[] seen = Scratch.get().filterWords;
+    for (int first = 0; first < draft.size(); first += seen.length) {
+      Turn.giveWay();
+      int some = Math.min(seen.length, draft.size() - first);
+      for (int i = 0; i < some; i++) {
+        seen[i] = words[word(draft.hash(first + i))];
+      }
+      for (int row = first; row < first + some; row++) {
+        words[word(draft.hash(row))] |= bits(draft.hash(row));
+      }
+    }
+  }
+
+  public long bytes() {
+    return (long) Long.BYTES * words.length;
+  }
+
+  /** Keeps, at the front, the rows whose hashes may be held, and returns how many they are. */
+  public int keepLikely(int[] hashes, int[] rows, int count) {
+    long[] seen = Scratch.get().filterWords;
+    int kept = 0;
+    for (int from = 0; from < count; from += seen.length) {
+      int some = Math.min(seen.length, count - from);
+      for (int i = 0; i < some; i++) {
+        seen[i] = words[word(hashes[rows[from + i]])];
+      }
+      for (int i = 0; i < some; i++) {
+        int row = rows[from + i];
+        if ((bits(hashes[row]) & ~seen[i]) == 0) {
+          rows[kept++] = row;
+        }
+      }
+    }
+    return kept;
+  }
+
+  /** Adds hashes in order, and flags each that it may have held before its turn. */
+  public void addAndFlag(int[] hashes, boolean[] flags) {
+    long[] seen = Scratch.get().filterWords;
+    for (int from = 0; from < hashes.length; from += seen.length) {
+      int some = Math.min(seen.length, hashes.length - from);
+      for (int i = 0; i < some; i++) {
+        seen[i] = words[word(hashes[from + i])];
+      }
+      for (int row = from; row < from + some; row++) {
+        int word = word(hashes[row]);
+        long bits = bits(hashes[row]);
+        if ((bits & ~words[word]) == 0) {
+          flags[row] = true;
+        }
+        words[word] |= bits;
+      }
+    }
+  }
+
+  private int word(int hash) {
+    return (int) ((Integer.toUnsignedLong(hash) * words.length) >>> 32);
+  }
+
+  private static long bits(int hash) {
+    long mixed = hash * 0xD1342543DE82EF95L;
+    return 1L << (mixed >>> 58)
+        | 1L << (mixed >>> 52)
+        | 1L << (mixed >>> 46)
+        | 1L << (mixed >>> 40)
+        | 1L << (mixed >>> 34);
+  }
+}

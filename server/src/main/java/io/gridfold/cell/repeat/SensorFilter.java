@@ -1,0 +1,83 @@
+package io.gridfold.cell.repeat;
+
+import io.gridfold.cell.BloomFilter;
+import io.gridfold.cell.Sensors;
+import io.gridfold.cell.UnpackedRows;
+import io.gridfold.cell.codec.Hashes;
+import io.gridfold.reading.Rows;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A filter of the sensors in a slab's files. A sensor that sends what it stored during an outage
+ * has no row in the slabs of that time, so its rows need not be sought there. The filter is made
+ * only once seeking has cost more than making it does. Any thread may call it.
+ */
+public final class SensorFilter {
+  /** Seeking a row in a slab costs as much as adding so many sensors. */
+  private static final int SENSORS_A_SEARCH = 4;
+
+  private volatile @Nullable BloomFilter filter;
+  private volatile long askedRows;
+
+  /** The filter has the sensors before one code, and room for those before another. */
+  private int endCode;
+
+  private int room;
+
+  public long bytes() {
+    return filter instanceof BloomFilter known ? known.bytes() : 0;
+  }
+
+  /** Call it now and then. It drops a filter that has not paid since the last call. */
+  public void age(int sensors) {
+    if (!pays(sensors)) {
+      filter = null;
+    }
+    askedRows = 0;
+  }
+
+  private boolean pays(int sensors) {
+    return SENSORS_A_SEARCH * askedRows > sensors;
+  }
+
+  /**
+   * Flags those of the first so many chosen rows whose sensor is certainly none of so many. A code
+   * must mean the same sensor in every call.
+   */
+  public synchronized boolean[] strangers(
+      Rows rows, int[] chosen, int count, int sensors, UnpackedRows.Ids ids) {
+    boolean[] strange = new boolean[count];
+    askedRows += count;
+    BloomFilter known = filter;
+    if (known == null && !pays(sensors)) {
+      return strange;
+    }
+    if (known == null || sensors > room) {
+      room = 1 + sensors + sensors / 4;
+      endCode = 0;
+      known = new BloomFilter(room);
+      filter = known;
+    }
+    add(known, sensors, ids);
+    int[] hashes = new int[count];
+    Arrays.setAll(hashes, i -> Hashes.sensor(rows, chosen[i]));
+    int[] likely = IntStream.range(0, count).toArray();
+    Arrays.fill(strange, true);
+    for (int i = known.keepLikely(hashes, likely, count) - 1; i >= 0; i--) {
+      strange[likely[i]] = false;
+    }
+    return strange;
+  }
+
+  private void add(BloomFilter known, int sensors, UnpackedRows.Ids ids) {
+    byte[] id = new byte[Rows.MAX_SENSOR_BYTES];
+    while (endCode < sensors) {
+      int[] hashes = new int[Math.min(Sensors.BATCH, sensors - endCode)];
+      Arrays.setAll(hashes, i -> Hashes.sensor(id, 0, ids.read(endCode + i, id, 0)));
+      known.addAndFlag(hashes, new boolean[hashes.length]);
+      endCode += hashes.length;
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.gridfold.control.layer;
+
+import io.gridfold.control.health.Traffic;
+import io.gridfold.control.health.Traffic.Point;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.reading.Box;
+import java.util.Arrays;
+
+/** The time from which new tiles take over from old ones. Owned by the main loop. */
+record TakeOver(Context context, Traffic traffic) {
+  /**
+   * For rows that come in time order, just ahead of them, so that few must be handed over.
+   * Otherwise their median, which halves the layer.
+   */
+  long millis(int dataset, Box span) {
+    long[] times = times(dataset, span);
+    int count = times.length;
+    if (count < 4) {
+      return span.untilMillis();
+    }
+    boolean advancing =
+        quantile(times, count * 3 / 4, count, 0.3) > quantile(times, 0, count / 4, 0.7);
+    return advancing
+        ? quantile(times, count * 3 / 4, count, 0.8) + leadMillis()
+        : quantile(times, 0, count, 0.5);
+  }
+
+  /**
+   * Just ahead of the newest rows, in whatever order they come. A few that lie in the future do not
+   * count.
+   */
+  long aheadMillis(int dataset, Box span) {
+    long[] times = times(dataset, span);
+    return times.length == 0
+        ? span.untilMillis()
+        : Math.clamp(
+                context.env().wallClock().millis(),
+                quantile(times, 0, times.length, 0.8),
+                Arrays.stream(times).max().orElseThrow())
+            + leadMillis();
+  }
+
+  private long leadMillis() {
+    return context.tuning().retileNanos() / 5 / Tuning.MILLIS;
+  }
+
+  private long[] times(int dataset, Box span) {
+    return traffic.points(dataset, 1_024).stream()
+        .mapToLong(Point::timeMillis)
+        .filter(time -> time >= span.fromMillis() && time < span.untilMillis())
+        .toArray();
+  }
+
+  private static long quantile(long[] values, int from, int until, double share) {
+    long[] sorted = Arrays.stream(values, from, until).sorted().toArray();
+    return sorted[(int) (sorted.length * share)];
+  }
+}

@@ -1,0 +1,227 @@
+package io.gridfold.control.policy;
+
+import io.gridfold.api.RestoreStep;
+import io.gridfold.control.health.Clocks;
+import io.gridfold.control.health.LastHeartbeats;
+import io.gridfold.control.layer.FirstLayers;
+import io.gridfold.control.layer.LayerPlacer;
+import io.gridfold.control.placement.Draft;
+import io.gridfold.control.placement.Placement;
+import io.gridfold.control.placement.Policy;
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.AdminCommands;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.LeaderMessage;
+import io.gridfold.ledger.LeaderMessage.AdminCommand;
+import io.gridfold.ledger.cut.Losses;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Dataset;
+import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.NodeInfo;
+import io.gridfold.ledger.map.NodeInfo.Drain;
+import io.gridfold.ledger.map.Quantities;
+import io.gridfold.ledger.map.RestoreNote;
+import io.gridfold.ledger.map.Tile;
+import io.gridfold.reading.Tags;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs admin commands on the leader: creating, retaining, tagging and deleting datasets, draining
+ * nodes, and accepting a loss.
+ */
+public final class CommandRunner implements Policy {
+  private final Context context;
+  private final LastHeartbeats heartbeats;
+  private final RecentCuts recentCuts;
+  private final Map<String, AdminCommand> commands = new LinkedHashMap<>();
+
+  /** Those of them that came as {@link LeaderMessage.Expiring}. */
+  private final Set<AdminCommand> expiring = new HashSet<>();
+
+  public CommandRunner(Context context, LastHeartbeats heartbeats) {
+    this.context = context;
+    this.heartbeats = heartbeats;
+    recentCuts = new RecentCuts(context);
+  }
+
+  /** Call it before each entry is planned, by whichever policy. */
+  public void beforePlan() {
+    recentCuts.noteNext();
+  }
+
+  public void onCommand(AdminCommand command, boolean alwaysExpires) {
+    if (command.seenCut() >= context.map().header().commandCut()) {
+      commands.put(command.name(), command);
+      if (alwaysExpires) {
+        expiring.add(command);
+      }
+    }
+  }
+
+  @Override
+  public void plan(Draft draft) {
+    // It gets an entry of its own, since other commands may change its tiles.
+    var loss = new LossAcceptance(context, heartbeats);
+    commands
+        .values()
+        .removeIf(command ->
+            command.seenCut() < draft.commandCut
+                || AdminCommands.obstacle(command, context.view()) != null
+                || (command.kind() == AdminCommand.Kind.ACCEPT_LOSS
+                    && (commands.size() > 1 || !loss.isCertain())));
+    if (commands.values().removeIf(this::hasExpired)) {
+      // That outdates it, and gives a client who still waits a recent cut to name.
+      draft.commandCut = draft.cut;
+    }
+    expiring.clear();
+    Clocks clocks = Clocks.read(context, heartbeats);
+    // Its sender repeats it, by when a new leader will have heard the clocks.
+    commands
+        .values()
+        .removeIf(command ->
+            clocks == null
+                && (command.kind() == AdminCommand.Kind.RETAIN || command.retentionMillis() > 0));
+    if (commands.isEmpty()) {
+      return;
+    }
+    var placement = Placement.withTiles(context, heartbeats);
+    var placer = new LayerPlacer(context, placement);
+    for (AdminCommand command : commands.values()) {
+      Dataset dataset = draft.map.dataset(command.name());
+      switch (command.kind()) {
+        case BEGIN_RESTORE -> {
+          if (dataset != null) {
+            report(draft, dataset, command.restoreStep());
+          } else if (hasRoomForDataset(draft)) {
+            create(draft, command, clocks, placer);
+          }
+        }
+        case CREATE -> {
+          if (dataset != null) {
+            // Unchanged, but a deletion that is still being sent sees that it has been overtaken.
+            draft.datasets.add(dataset);
+          } else if (hasRoomForDataset(draft)) {
+            create(draft, command, clocks, placer);
+          }
+        }
+        case RETAIN ->
+            new HorizonMoves(context, heartbeats, draft)
+                .command(
+                    Objects.requireNonNull(dataset),
+                    command.retentionMillis(),
+                    Objects.requireNonNull(clocks));
+        case DECLARE -> declare(draft, command, clocks, placer);
+        case CLAIM_QUANTITY -> claimQuantity(draft, command, placer);
+        case REPORT_RESTORE ->
+            report(draft, Objects.requireNonNull(dataset), command.restoreStep());
+        case DELETE -> {
+          int id = Objects.requireNonNull(dataset).id();
+          draft.removedDatasets.add(id);
+          draft.map.tiling(id).shapes().forEach(shape -> draft.removedTiles.add(shape.tile()));
+        }
+        case ACCEPT_LOSS -> loss.accept(draft, placement);
+        case DRAIN, CANCEL_DRAIN -> {
+          // One at a time, since each was checked against the nodes that were staying before it.
+          NodeInfo node = placement.info(new NodeId(command.name()));
+          if (draft.nodes.isEmpty()) {
+            Drain begun = node.drainPaused() ? Drain.PAUSED : Drain.ON;
+            draft.nodes.add(
+                node.with(command.kind() == AdminCommand.Kind.DRAIN ? begun : Drain.NONE));
+          }
+        }
+      }
+    }
+    draft.commandCut = draft.cut;
+    commands.clear();
+  }
+
+  /** Its client may have given up, and must not lose the readings that were acknowledged since. */
+  private boolean hasExpired(AdminCommand command) {
+    return context.map().has(Feature.EXPIRING_COMMANDS)
+        && AdminCommands.dropsReadings(command, context.map())
+        && !recentCuts.has(command.seenCut())
+        && (expiring.contains(command) || mayReachLaterWrites(command));
+  }
+
+  /** A tile that is younger than the command may have taken such writes over from another. */
+  private boolean mayReachLaterWrites(AdminCommand command) {
+    return tilesOf(command)
+        .anyMatch(tile ->
+            Math.max(tile.bornAt(), context.cuts().lastTouch(tile.id())) > command.seenCut());
+  }
+
+  private Stream<Tile> tilesOf(AdminCommand command) {
+    if (command.kind() == AdminCommand.Kind.ACCEPT_LOSS) {
+      return new Losses(context.view()).tiles().stream();
+    }
+    ClusterMap map = context.map();
+    return map.tiling(Objects.requireNonNull(map.dataset(command.name())).id())
+        .shapes()
+        .map(shape -> Objects.requireNonNull(map.tile(shape.tile())));
+  }
+
+  private static boolean hasRoomForDataset(Draft draft) {
+    return draft.map.datasets().size() + draft.datasets.size() < Dataset.MAX_COUNT;
+  }
+
+  private static void declare(
+      Draft draft, AdminCommand command, @Nullable Clocks clocks, LayerPlacer placer) {
+    Dataset dataset = draft.map.dataset(command.name());
+    Tags tags = command.tagsFor(dataset);
+    if (dataset != null) {
+      draft.datasets.add(dataset.with(tags));
+      if (!tags.text().equals(dataset.tags())) {
+        // A gateway that has not heard of a tag leaves it out of the rows.
+        HorizonMoves.renewStreams(draft);
+      }
+    } else if (hasRoomForDataset(draft)) {
+      create(draft, command, clocks, placer);
+      draft.datasets.add(draft.datasets.removeLast().with(tags));
+    }
+  }
+
+  private void claimQuantity(Draft draft, AdminCommand command, LayerPlacer placer) {
+    if (draft.map.dataset(command.name()) instanceof Dataset dataset) {
+      boolean hasReadings =
+          draft
+              .map
+              .tiling(dataset.id())
+              .shapes()
+              .anyMatch(shape ->
+                  context.view().cuts().lastTouch(shape.tile()) > 0
+                      || (draft.map.tile(shape.tile()) instanceof Tile tile
+                          && tile.stage() != Tile.Stage.FIRST));
+      draft.datasets.add(
+          dataset.measuring(
+              Quantities.of(dataset).after(command.tags(), dataset.name(), hasReadings)));
+    } else if (hasRoomForDataset(draft)) {
+      create(draft, command, null, placer);
+      draft.datasets.add(draft.datasets.removeLast().measuring(Quantities.nameIn(command.tags())));
+    }
+  }
+
+  private static void report(Draft draft, Dataset dataset, RestoreStep step) {
+    draft.datasets.add(dataset.after(step));
+    if (!step.origin().isEmpty()) {
+      draft.origins.add(RestoreNote.of(dataset, step));
+    }
+  }
+
+  private static void create(
+      Draft draft, AdminCommand command, @Nullable Clocks clocks, LayerPlacer placer) {
+    long horizonMillis = clocks == null ? 0 : clocks.agreedHorizon(command.retentionMillis());
+    int dataset = draft.addDataset(command.name(), command.retentionMillis(), horizonMillis);
+    FirstLayers.add(draft, dataset, Tile.Stage.FIRST, command.places(), placer);
+    if (command.kind() == AdminCommand.Kind.BEGIN_RESTORE) {
+      RestoreStep step = command.restoreStep();
+      draft.datasets.add(
+          draft.datasets.removeLast().with(step.tags()).measuring(step.quantity()).after(step));
+    }
+  }
+}

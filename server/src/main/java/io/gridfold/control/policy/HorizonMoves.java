@@ -1,0 +1,118 @@
+package io.gridfold.control.policy;
+
+import io.gridfold.control.health.Clocks;
+import io.gridfold.control.health.LastHeartbeats;
+import io.gridfold.control.placement.Draft;
+import io.gridfold.control.placement.Placement;
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterClock;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.map.Change;
+import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Dataset;
+import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.Shape;
+import io.gridfold.ledger.map.Tile;
+import io.gridfold.reading.Box;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Writes a horizon's move into a draft. Replicas shed dropped rows whenever it suits them, so a
+ * tile never answers again for a time that was once before the horizon. When the horizon falls, a
+ * new, empty tile takes the times that it uncovers.
+ */
+public record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft draft) {
+  /** Whether the change lowers one of this map's horizons. */
+  public static boolean lowers(Change change, ClusterMap map) {
+    return change.datasets().stream()
+        .anyMatch(after ->
+            map.dataset(after.id()) instanceof Dataset before
+                && after.horizonMillis() < before.horizonMillis());
+  }
+
+  /**
+   * Runs an operator's command, which trusts the clocks, or else the first time that they are set
+   * to.
+   */
+  void command(Dataset dataset, long retentionMillis, Clocks clocks) {
+    boolean awaits =
+        retentionMillis > 0
+            && ClusterClock.isUnset(clocks.agreedMillis())
+            && draft.map.has(Feature.AWAITED_CLOCKS);
+    set(dataset.awaitingClocks(awaits), retentionMillis, clocks);
+  }
+
+  /** Sets a retention, and puts the horizon where it belongs at once. */
+  void set(Dataset dataset, long retentionMillis, Clocks clocks) {
+    long horizonMillis =
+        Math.clamp(
+            dataset.horizonMillis(),
+            clocks.agreedHorizon(retentionMillis),
+            highestHorizon(dataset, retentionMillis, clocks));
+    if (horizonMillis < dataset.horizonMillis() && draft.map.has(Feature.FALLING_HORIZONS)) {
+      lower(dataset, retentionMillis, horizonMillis);
+    } else {
+      raise(dataset, retentionMillis, Math.max(horizonMillis, dataset.horizonMillis()));
+    }
+  }
+
+  /**
+   * By a clock that has lost the time, a horizon would fall to where it needs years to rise again.
+   * It then falls only by as much as the retention grows.
+   */
+  private static long highestHorizon(Dataset dataset, long retentionMillis, Clocks clocks) {
+    long addedMillis =
+        dataset.retentionMillis() == 0
+            ? 0
+            : Math.max(0, retentionMillis - dataset.retentionMillis());
+    long nowMillis = addedMillis > 0 ? clocks.agreedMillis() : clocks.middleMillis();
+    long horizonMillis = Clocks.horizon(nowMillis, retentionMillis);
+    return retentionMillis != 0 && ClusterClock.isUnset(nowMillis)
+        ? Math.max(horizonMillis, dataset.horizonMillis() - addedMillis)
+        : horizonMillis;
+  }
+
+  void raise(Dataset dataset, long retentionMillis, long horizonMillis) {
+    draft.datasets.add(dataset.raised(retentionMillis, horizonMillis));
+    for (Shape shape :
+        draft.map.tiling(dataset.id()).during(Long.MIN_VALUE, horizonMillis).toList()) {
+      if (shape.box().untilMillis() <= horizonMillis) {
+        draft.removedTiles.add(shape.tile());
+      }
+    }
+  }
+
+  private void lower(Dataset dataset, long retentionMillis, long horizonMillis) {
+    draft.datasets.add(
+        dataset.lowered(retentionMillis, horizonMillis, draft.map.header().nextIds()));
+    for (Shape shape :
+        draft.map.tiling(dataset.id()).during(Long.MIN_VALUE, dataset.horizonMillis()).toList()) {
+      Tile tile = Objects.requireNonNull(draft.map.tile(shape.tile()));
+      Box kept = dataset.retained(tile.box());
+      if (kept.isEmpty()) {
+        draft.removedTiles.add(tile.id());
+      } else if (!kept.equals(tile.box())) {
+        draft.reshape(tile, tile.stage(), kept);
+      }
+    }
+    List<NodeId> replicas =
+        Placement.withTiles(context, heartbeats).fill(List.of(), Placement.Measure.HEAT);
+    Box uncovered = Box.ALL.during(horizonMillis, dataset.horizonMillis());
+    draft.addLayer(dataset.id(), Tile.Stage.FIRST, List.of(uncovered), () -> replicas);
+    // A second copy of a batch that is still on its way would bring its dropped rows back.
+    renewStreams(draft);
+  }
+
+  /** Makes sure that no batch which was sent before this entry counts after it. */
+  static void renewStreams(Draft draft) {
+    draft
+        .map
+        .openStreams()
+        .filter(stream -> !draft.streams.containsKey(stream.id()))
+        .forEach(stream -> {
+          draft.close(stream);
+          draft.openStream(stream.replicas());
+        });
+  }
+}

@@ -1,0 +1,214 @@
+package io.gridfold.control.policy;
+
+import io.gridfold.control.health.GapFinder;
+import io.gridfold.control.health.Heartbeat;
+import io.gridfold.control.health.LastHeartbeats;
+import io.gridfold.control.placement.Agenda;
+import io.gridfold.control.placement.Draft;
+import io.gridfold.control.placement.Policy;
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.cut.CutLog;
+import io.gridfold.ledger.map.Gaps;
+import io.gridfold.ledger.map.NodeInfo;
+import io.gridfold.ledger.map.Tile;
+import io.gridfold.ledger.map.TileHold;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Trims the buffer up to a cut that every touched tile holds in files, on all the replicas that are
+ * waited for and on two at least. It passes over a tile that cannot be saved, which gets a {@link
+ * TileHold}. It also refuses writes while the buffer is full, or {@link FullDisks} says so.
+ */
+public final class Trimmer implements Policy {
+  /** A tile with one copy may fill this much of the buffer. The rest is for the others. */
+  static final double THIN_FILL = 0.75;
+
+  private static final long NOT_HELD_TWICE = -1;
+
+  private final Context context;
+  private final LastHeartbeats heartbeats;
+  private final Agenda agenda;
+  private final ThirdCopies thirdCopies;
+  private final LongConsumer trimsCounter;
+  private long trimmedAtNanos;
+
+  public Trimmer(Context context, LastHeartbeats heartbeats) {
+    this.context = context;
+    this.heartbeats = heartbeats;
+    agenda = new Agenda(context, heartbeats);
+    thirdCopies = new ThirdCopies(context);
+    trimmedAtNanos = context.nowNanos();
+    trimsCounter =
+        context.counter(
+            "gridfold_buffer_trims_total",
+            "Trims of the intake buffer that this node has proposed.");
+  }
+
+  @Override
+  public void plan(Draft draft) {
+    double fill = context.bufferFill();
+    boolean roomy = fill < 0.5 && !takesHalfOfSomeRoom();
+    Collection<Tile> tiles = agenda.next();
+    draft.gaps = gaps(draft, tiles, fill, roomy);
+    var touched =
+        tiles.stream()
+            .filter(tile -> context.cuts().lastTouch(tile.id()) > draft.trim)
+            .filter(tile ->
+                !(draft.gaps.hold(tile.id()) instanceof TileHold hold && hold.refusesWrites()))
+            .toList();
+    List<CutLog.Cut> retained = context.cuts().after(draft.trim);
+    String disks = new FullDisks(context, heartbeats, draft).relieve(touched);
+    if (!disks.isEmpty() && draft.map.header().pressure().isEmpty()) {
+      // Chunks that wait for those disks would leave their writes in doubt.
+      draft.map.openStreams().forEach(draft::close);
+    }
+    draft.pressure =
+        fill > 1
+            ? "the intake buffer is full, because tiles are not being saved; see the nodes' health and logs"
+            : disks;
+    if (retained.isEmpty()
+        || context.nowNanos() - trimmedAtNanos < context.tuning().checkpointNanos() / 16) {
+      return;
+    }
+    boolean patient = roomy && disks.isEmpty();
+    long through = retained.getLast().number();
+    for (Tile tile : touched) {
+      through = Math.min(through, safeThrough(tile, patient));
+    }
+    if (!roomy && disks.isEmpty()) {
+      through = thirdCopies.allow(through, savedByAll(touched));
+    }
+    if (through >= retained.getFirst().number()) {
+      draft.trim = through;
+      trimmedAtNanos = context.nowNanos();
+      trimsCounter.accept(1);
+    }
+  }
+
+  private Gaps gaps(Draft draft, Collection<Tile> tiles, double fill, boolean patient) {
+    Gaps before = draft.gaps;
+    var finder = new GapFinder(context, heartbeats);
+    var holds = new ArrayList<TileHold>();
+    for (Tile tile : tiles) {
+      if (!tile.isPlanned() && hold(tile, finder, fill, patient) instanceof TileHold hold) {
+        holds.add(hold);
+      }
+    }
+    holds.sort(Comparator.comparingInt(TileHold::tile));
+    var accepted = before.accepted().stream().filter(this::isStillNeeded).toList();
+    return before.equals(new Gaps(before.changedAt(), finder.missing, holds, accepted))
+        ? before
+        : new Gaps(draft.cut, finder.missing, holds, accepted);
+  }
+
+  private @Nullable TileHold hold(Tile tile, GapFinder finder, double fill, boolean patient) {
+    TileHold before = context.map().gaps().hold(tile.id());
+    long lastTouch = context.cuts().lastTouch(tile.id());
+    boolean touched = lastTouch > context.map().header().trimOf(tile.id());
+    boolean thin =
+        touched
+            && (fill > THIN_FILL || (before != null && before.cause() == TileHold.Cause.THIN))
+            && safeThrough(tile, false) == NOT_HELD_TWICE;
+    long neededCut =
+        Math.max(finder.lastNeed(tile), before != null && touched ? context.view().trim() : 0);
+    if (!thin
+        && !finder.isGone(tile)
+        && !finder.isStillGone(tile)
+        && (neededCut == 0 || safeThrough(tile, patient) >= neededCut)) {
+      return null;
+    }
+    return finder.isHeard(tile, 0) ? finder.judge(tile, thin) : before;
+  }
+
+  private boolean isStillNeeded(Gaps.Acceptance acceptance) {
+    return acceptance.tiles().stream()
+        .map(TileHold::tile)
+        .anyMatch(tile ->
+            context.map().tile(tile) != null
+                && context.cuts().trimmedTouch(tile) < acceptance.cut());
+  }
+
+  /**
+   * Whether some node's share of the buffer is larger than the room that it has left above its
+   * reserve. A full node stores no more of it.
+   */
+  private boolean takesHalfOfSomeRoom() {
+    return context.cuts().shareBytes(context.map()).entrySet().stream()
+        .filter(share -> context.map().isUp(share.getKey()) && !heartbeats.isFull(share.getKey()))
+        .anyMatch(share ->
+            share.getValue()
+                > heartbeats.freeBytes(share.getKey()) - context.tuning().reserveBytes());
+  }
+
+  /**
+   * Once the buffer has half of its limit, or of the room on some disk, it waits only for the
+   * replicas that safety needs.
+   */
+  private long safeThrough(Tile tile, boolean patient) {
+    long through = Long.MAX_VALUE;
+    for (NodeId node : patient ? tile.holders() : List.<NodeId>of()) {
+      if (!isGivenUp(node) && !isFullAndLacking(node)) {
+        through = Math.min(through, durableThrough(node, tile));
+      }
+    }
+    if (tile.isPlanned()) {
+      // The tiles that it will replace hold the same rows.
+      return through;
+    }
+    List<NodeId> held =
+        context.map().dependable(tile.replicas()).stream()
+            .filter(node -> heartbeats.holds(node, tile))
+            .sorted(Comparator.comparingLong(node -> -durableThrough(node, tile)))
+            .toList();
+    for (int best = Math.min(2, tile.replicas().size()); best <= held.size(); best++) {
+      if (context.map().isSpread(held.subList(0, best))
+          && !heartbeats.needAnotherZone(held.subList(0, best), tile)) {
+        return Math.min(through, durableThrough(held.get(best - 1), tile));
+      }
+    }
+    return NOT_HELD_TWICE;
+  }
+
+  /** How far every replica has saved that has room and still has its copy. */
+  private long savedByAll(List<Tile> tiles) {
+    return tiles.stream()
+        .filter(tile -> !tile.isPlanned())
+        .flatMapToLong(tile ->
+            tile.replicas().stream()
+                .filter(node ->
+                    !isGivenUp(node) && !heartbeats.isFull(node) && !heartbeats.lacks(node, tile))
+                .mapToLong(node -> durableThrough(node, tile)))
+        .filter(cut -> cut >= context.view().trim())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private boolean isGivenUp(NodeId node) {
+    return !(context.map().node(node) instanceof NodeInfo info)
+        || info.health() == NodeInfo.Health.GIVEN_UP;
+  }
+
+  /** Such a node needs a copy, which it cannot take until room is made. */
+  private boolean isFullAndLacking(NodeId node) {
+    return heartbeats.isFull(node)
+        && heartbeats.last(node) instanceof Heartbeat beat
+        && !beat.holdings().lacking().isEmpty();
+  }
+
+  private long durableThrough(NodeId node, Tile tile) {
+    return heartbeats.last(node) instanceof Heartbeat beat
+        ? Math.max(
+            beat.cut() >= tile.placedAt()
+                ? beat.holdings().durableThrough(tile.id())
+                : Math.min(
+                    beat.holdings().durableThrough(), beat.holdings().durableThrough(tile.id())),
+            tile.bornAt() - 1)
+        : 0;
+  }
+}

@@ -1,0 +1,55 @@
+package io.gridfold.hot.stored;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import io.gridfold.hot.memory.Memory;
+import io.gridfold.hot.memory.Space;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Where a slab's file has its sensors: each cell's codes, in blocks that a {@link SensorReader}
+ * unpacks, and the ids of the codes that no earlier file of the slab has. Any thread may call it.
+ *
+ * @param hasWaypoints false in format 1
+ * @param cellsAt the offset of two ints for each cell: its rows before the file, and its first
+ *     block
+ * @param blocksAt the offset of the blocks' offsets, and of their end
+ * @param idsAt the same for groups of {@link #GROUP_IDS} ids. An id is a byte of length, and text
+ * @param idBytes the size of those groups
+ * @param hashBefore stands for the earlier files' ids, and is 0 in a slab's first file
+ * @param hashAfter what the slab's next file has there
+ */
+record FileSensors(
+    boolean hasWaypoints,
+    long cellsAt,
+    long blocksAt,
+    long idsAt,
+    int firstCode,
+    int endCode,
+    long idBytes,
+    long hashBefore,
+    long hashAfter) {
+  static final int GROUP_IDS = 16;
+
+  boolean has(int code) {
+    return firstCode <= code && code < endCode;
+  }
+
+  /** Copies the id of a code that it {@link #has}, and returns its length. */
+  int readId(Space file, int code, byte[] into, int at) {
+    long id = listed(file, idsAt, (code - firstCode) / GROUP_IDS);
+    for (int before = (code - firstCode) % GROUP_IDS; before > 0; before--) {
+      id += 1 + Memory.ALL.get(JAVA_BYTE, id);
+    }
+    int length = Memory.ALL.get(JAVA_BYTE, id);
+    MemorySegment.copy(Memory.ALL, JAVA_BYTE, id + 1, into, at, length);
+    return length;
+  }
+
+  /** The bytes from one of a list of offsets to the next. */
+  static long listed(Space file, long listAt, long index) {
+    long ends = file.at(Space.FILE + listAt + Long.BYTES * index, 2 * Long.BYTES);
+    long from = Memory.getLong(ends);
+    return file.at(Space.FILE + from, Memory.getLong(ends + Long.BYTES) - from);
+  }
+}

@@ -1,0 +1,250 @@
+package io.gridfold.hot.stored;
+
+import io.gridfold.env.Hold;
+import io.gridfold.env.Turn;
+import io.gridfold.hot.memory.Space;
+import io.gridfold.hot.search.SearchScratch;
+import io.gridfold.hot.slab.HotShape;
+import io.gridfold.hot.slab.SavedBox;
+import io.gridfold.hot.slab.SensorIds;
+import io.gridfold.hot.slab.Slab;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import io.gridfold.region.Extent;
+import io.gridfold.walk.Walk;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole rows that a {@link StoredSlab} had at one moment. Each read takes them from memory as
+ * far as they are there, and otherwise from files, and may then throw {@link
+ * io.gridfold.env.DamagedFileException}. Immutable, and any thread may read it.
+ */
+public final class SlabVersion {
+  /** A joined file keeps its parts' codes and all their ids. */
+  private record SameCodes(int endCode, long hash) implements SlabDraft.Numbering {
+    @Override
+    public int firstCode() {
+      return 0;
+    }
+
+    @Override
+    public int inSource(int code) {
+      return code;
+    }
+
+    @Override
+    public long hashBefore() {
+      return 0;
+    }
+
+    @Override
+    public long hashAfter(long digest) {
+      return hash;
+    }
+  }
+
+  /** Stands for it in a cache, which must not keep its ids and files. */
+  final Object identity = new Object();
+
+  final StoredSlab stored;
+  public final int firstBin;
+  public final int endBin;
+  public final SensorIds ids;
+  private final SlabFiles files;
+  private final long slabMillis;
+  private final int binBits;
+  private final int rowsEver;
+  private final Extent place;
+
+  /** {@code rowsEver} counts the rows that have been trimmed too, as {@link SlabFiles} does. */
+  SlabVersion(
+      StoredSlab stored, SlabFiles files, int endBin, int rowsEver, Extent place, SensorIds ids) {
+    this.stored = stored;
+    this.files = files;
+    this.endBin = endBin;
+    this.rowsEver = rowsEver;
+    this.place = place;
+    this.ids = files.endBin() < endBin ? ids : SensorIds.NONE;
+    firstBin = Math.min(endBin, files.firstBin());
+    slabMillis = stored.kind().fromMillis();
+    binBits = stored.kind().binBits();
+  }
+
+  /** The rows of all of one slab's files, which no index has. */
+  public static SlabVersion of(List<SlabFile> files) {
+    return StoredSlab.apart(SlabFiles.whole(files)).version();
+  }
+
+  /** The same bins with the files that the slab has by now, less any that have been trimmed. */
+  public SlabVersion refreshed() {
+    SlabFiles now = stored.saved();
+    return now.equals(files) ? this : new SlabVersion(stored, now, endBin, rowsEver, place, ids);
+  }
+
+  /**
+   * Those of its bins that are saved by now, which need no ids in the heap. Its hold covers them.
+   */
+  public SlabVersion savedOnly() {
+    SlabFiles saved = files.endingAt(endBin);
+    return saved.endBin() >= endBin
+        ? new SlabVersion(stored, saved, endBin, rowsEver, place, SensorIds.NONE)
+        : new SlabVersion(stored, saved, saved.endBin(), saved.rowsEver(), place, SensorIds.NONE);
+  }
+
+  /** The same size and times, for a slab that has closed. Its unsaved rows cannot be read. */
+  SlabVersion withoutIds() {
+    return new SlabVersion(stored, files, endBin, rowsEver, place, SensorIds.NONE);
+  }
+
+  public long fromMillis() {
+    return millis(firstBin);
+  }
+
+  public long untilMillis() {
+    return millis(endBin);
+  }
+
+  public int rows() {
+    return Math.max(0, rowsEver - files.trimmedRows);
+  }
+
+  /** The same with those that have been trimmed since its slab was begun or opened. */
+  public int rowsEver() {
+    return rowsEver;
+  }
+
+  /** A box around its rows, with all the time of its bins. */
+  public Box bounds() {
+    return Box.of(place).during(fromMillis(), untilMillis());
+  }
+
+  /** No fewer than its distinct sensors. If all its bins are saved, their codes are below this. */
+  public int sensorCount() {
+    return files.endCode() + ids.size();
+  }
+
+  /** About how long the text of those sensors is. */
+  public long sensorBytes() {
+    return files.list.stream().mapToLong(file -> file.outline.sensors().idBytes()).sum()
+        + ids.offsets()[ids.size()];
+  }
+
+  /** Keeps it whole for a long read, whatever becomes of its slab, or throws if it is too late. */
+  public Hold hold() {
+    return stored.hold(this);
+  }
+
+  /** The rows in a box, in small batches, some of which may be empty. */
+  public Iterator<Rows> scan(Box box) {
+    return new ScannedRows(columns(box));
+  }
+
+  /** The same with codes in place of the sensors' ids. */
+  public SlabScan columns(Box box) {
+    return columns(box, HotShape.MOST_SCAN_ROWS);
+  }
+
+  public SlabScan columns(Box box, int batchRows) {
+    return new SlabScan(
+        this,
+        box,
+        HotShape.MOST_SLAB_BINS,
+        batchRows,
+        damage -> {
+          throw damage;
+        });
+  }
+
+  /** Names those of the first so many chosen rows that it holds. */
+  public void markHeld(Rows rows, int[] chosen, int count, IntConsumer held) {
+    Repeats.seek(this, rows, chosen, count, held);
+  }
+
+  /**
+   * The slab's next part, with those of these bins that are in no file yet. A slab's drafts are
+   * written one at a time, and one that fails or is not used needs no undoing.
+   */
+  public SlabFile.@Nullable Draft unsaved() {
+    SlabVersion now = refreshed();
+    SlabFiles saved = now.files;
+    return saved.endBin() >= endBin
+        ? null
+        : out ->
+            SlabDraft.write(
+                now,
+                saved.endBin(),
+                stored.numbering().begin(ids.size(), saved.endCode(), saved.idsHash()),
+                out);
+  }
+
+  /**
+   * One file in place of all that the slab has by now, without the bins that end by a time. It
+   * always keeps the last of their bins.
+   */
+  public SlabFile.Draft joined(long fromMillis) {
+    SlabFiles saved = stored.saved();
+    var all = new SlabVersion(stored, saved, saved.endBin(), rowsEver, place, SensorIds.NONE);
+    int first = Math.min(all.binAt(fromMillis), all.endBin - 1);
+    return out -> SlabDraft.write(all, first, new SameCodes(saved.endCode(), saved.idsHash()), out);
+  }
+
+  /** Offers its rows to a walk. The saved box is that of a plain box's place, if it has one. */
+  public void offer(Walk walk, @Nullable SavedBox box, SearchScratch scratch) {
+    int first = binAt(walk.box().fromMillis());
+    int end = binFrom(walk.box().untilMillis());
+    if (first >= end || walk.box().isEmpty() || !place.overlaps(walk.place())) {
+      return;
+    }
+    if (!Slab.servesWithSensors(walk)) {
+      columns(walk.box()).offer(walk);
+      return;
+    }
+    scratch.lines.seen += box == null ? 0 : stored.kind().caches().boxes().touch(box);
+    LeafSensors sensors = walk.readsSensors() ? new LeafSensors(this, first, end) : null;
+    scratch.chunks.useSensors(sensors);
+    try (var access = new SlabAccess(this)) {
+      for (int bin = first; bin < end; ) {
+        Slab.View view = access.view(bin);
+        scratch.offer(view, walk, box);
+        bin = view.bins();
+      }
+    } finally {
+      scratch.read(Space.MEMORY);
+      scratch.chunks.useSensors(null);
+    }
+  }
+
+  /** Takes a long pass in numbered steps, between which memory may be freed. */
+  void sweep(int first, int end, ObjIntConsumer<SlabAccess> step) {
+    for (int number = first; number < end; number++) {
+      try (var access = new SlabAccess(this)) {
+        access.beginSweep();
+        step.accept(access, number);
+      }
+      Turn.giveWay();
+    }
+  }
+
+  /** The files that it was made with, and those that have since been written of its other bins. */
+  List<SlabFile> filesNow() {
+    return files.until(endBin);
+  }
+
+  public long millis(int bin) {
+    return slabMillis + ((long) bin << binBits);
+  }
+
+  /** The first of its bins that ends after a time. */
+  public int binAt(long millis) {
+    return (int) ((Math.clamp(millis, fromMillis(), untilMillis()) - slabMillis) >> binBits);
+  }
+
+  /** The first of its bins that does not begin before a time. */
+  int binFrom(long millis) {
+    return binAt(Math.min(millis, untilMillis()) + (1L << binBits) - 1);
+  }
+}

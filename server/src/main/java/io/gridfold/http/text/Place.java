@@ -1,0 +1,6 @@
+package io.gridfold.http.text;
+
+/** Where a request reads or writes. */
+public interface Place {
+  boolean isInside(Area area);
+}

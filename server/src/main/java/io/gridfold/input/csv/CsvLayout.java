@@ -1,0 +1,147 @@
+package io.gridfold.input.csv;
+
+import io.gridfold.input.export.CsvExport;
+import io.gridfold.input.row.ColumnNames;
+import io.gridfold.input.row.Field;
+import io.gridfold.input.row.Hemispheres;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.text.PointText;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * What each column of a CSV input holds.
+ *
+ * @param fields for each column, the mask of the fields that it holds
+ * @param columns for each field, the column that holds it, or -1
+ * @param named the columns up to the last that has a name, which every row must have
+ * @param missing the mask of the needed fields that no column holds
+ * @param repeated the mask of the fields that two columns match equally well
+ * @param padded whether the header has blanks around its names, so that those in rows are layout
+ *     too
+ * @param noHemispheres the unread columns whose letters mean something else
+ */
+public record CsvLayout(
+    char separator,
+    int[] fields,
+    int[] columns,
+    int named,
+    int missing,
+    int repeated,
+    boolean padded,
+    BitSet noHemispheres) {
+  /** An export's. Working it out would be a third of the cost of a request with one row. */
+  static final CsvLayout USUAL =
+      of(',', CsvLines.split(CsvExport.HEADER, ','), InputOptions.DEFAULTS);
+
+  public static CsvLayout of(char separator, List<String> names, InputOptions options) {
+    int[] columns = new int[Field.ALL.size()];
+    int[] ranks = new int[Field.ALL.size()];
+    int named = 0;
+    int repeated = 0;
+    boolean padded = false;
+    for (int column = 0; column < names.size(); column++) {
+      String name = names.get(column);
+      ColumnNames.Match match =
+          column == 0 ? options.names.matchFirst(name) : options.names.match(name);
+      named = name.isBlank() ? named : column + 1;
+      padded |= match.fields() != 0 && name.strip().length() < name.length();
+      for (int mask = match.fields(); mask != 0; mask &= mask - 1) {
+        Field field = Field.first(mask);
+        if (match.rank(field) == ranks[field.index()]) {
+          repeated |= field.bit();
+        } else if (match.rank(field) > ranks[field.index()]) {
+          repeated &= ~field.bit();
+          ranks[field.index()] = match.rank(field);
+          columns[field.index()] = column;
+        }
+      }
+    }
+    int[] fields = new int[names.size()];
+    int found = 0;
+    int unused = ranks[Field.TIME.index()] > 0 ? Field.TIME_PARTS : 0;
+    for (Field field : Field.ALL) {
+      if (ranks[field.index()] > 0 && (unused & field.bit()) == 0) {
+        fields[columns[field.index()]] |= field.bit();
+        found |= field.bit();
+      } else {
+        columns[field.index()] = -1;
+      }
+    }
+    int missing =
+        (options.neededFields() | (options.names.givenFields() & Field.TAGS))
+            & ~Field.withJoinedTime(found);
+    return new CsvLayout(
+        separator,
+        fields,
+        columns,
+        named,
+        missing,
+        repeated & ~unused,
+        padded,
+        noHemispheres(names, fields, columns));
+  }
+
+  private static BitSet noHemispheres(List<String> names, int[] fields, int[] columns) {
+    var others = new BitSet();
+    for (int column = 0; column < fields.length; column++) {
+      others.set(column, fields[column] == 0 && !Hemispheres.mayBeUnder(names.get(column)));
+    }
+    int lat = columns[Field.LAT.index()];
+    int lon = columns[Field.LON.index()];
+    if (Math.abs(lat - lon) == 2) {
+      // This is a receiver's own order, whatever its columns are called.
+      others.clear(lat + 1);
+      others.clear(lon + 1);
+    }
+    return others;
+  }
+
+  /** Whether it is an export's: the usual header, perhaps followed by tags. */
+  boolean isOfExport() {
+    int usual = USUAL.fields.length;
+    return equals(USUAL)
+        || (fields.length > usual
+            && Arrays.equals(fields, 0, usual, USUAL.fields, 0, usual)
+            && Arrays.stream(fields, usual, fields.length)
+                .allMatch(mask -> (mask & Field.TAGS) != 0));
+  }
+
+  /** The decimal mark, until a position shows another. */
+  char likelyMark() {
+    return separator == ';' ? ',' : '.';
+  }
+
+  /** The column that holds a field, or -1. */
+  public int column(Field field) {
+    return columns[field.index()];
+  }
+
+  /** Whether a line's cells have numbers where the position belongs. */
+  boolean fits(List<String> cells) {
+    int position = column(Field.POSITION);
+    if (position >= 0) {
+      return position < cells.size() && PointText.isPair(cells.get(position));
+    }
+    return isNumber(cells, column(Field.LAT)) && isNumber(cells, column(Field.LON));
+  }
+
+  private static boolean isNumber(List<String> cells, int column) {
+    return column < cells.size() && CsvLines.isNumber(cells.get(column));
+  }
+
+  /** Whether rows mean the same under another header. */
+  boolean readsLike(CsvLayout other) {
+    return separator == other.separator
+        && Arrays.equals(fields, other.fields)
+        && repeated == other.repeated
+        && padded == other.padded;
+  }
+
+  boolean movesAFieldOf(CsvLayout other) {
+    return Field.ALL.stream()
+        .anyMatch(field ->
+            column(field) >= 0 && other.column(field) >= 0 && column(field) != other.column(field));
+  }
+}

@@ -1,0 +1,117 @@
+package io.gridfold.input.row;
+
+import static io.gridfold.input.row.NumberReader.NO_MARK;
+
+import io.gridfold.input.text.Decimals;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an input's rows have shown of how it was written, and the rows whose meaning hangs on that.
+ * A value such as 1,234 needs a position with a decimal mark. Its row waits for one, with those
+ * behind it, and is bad if none comes in time. One thread uses it.
+ */
+public final class Doubts {
+  /** The most rows that wait. */
+  private static final int MOST_ROWS = 1000;
+
+  /**
+   * A row that is good but for its doubts.
+   *
+   * @param mark the one in its value that may group thousands, or {@link NumberReader#NO_MARK}
+   */
+  record Row(
+      long line,
+      byte[] sensor,
+      long timeMillis,
+      int latE7,
+      int lonE7,
+      long valueE6,
+      int tags,
+      char mark) {}
+
+  private final Batches batches;
+  private final ArrayDeque<Row> waiting = new ArrayDeque<>(0);
+  private char shownMark = NO_MARK;
+  private char presumedMark = NO_MARK;
+
+  Doubts(Batches batches) {
+    this.batches = batches;
+  }
+
+  /** The latest that a position had, or {@link NumberReader#NO_MARK}. */
+  char shownMark() {
+    return shownMark;
+  }
+
+  void showMark(char mark) {
+    shownMark = mark;
+  }
+
+  /** Lets a point be decimal if no position shows a mark. */
+  public void presumePoint() {
+    presumedMark = '.';
+  }
+
+  int waitingRows() {
+    return waiting.size();
+  }
+
+  boolean holdsRows() {
+    return !waiting.isEmpty();
+  }
+
+  /** Takes a row that has a doubt, or follows one that waits. */
+  void add(Row row) {
+    waiting.add(row);
+    while (holdsRows() && (waiting.size() > MOST_ROWS || isSettled(waiting.element()))) {
+      judge(waiting.remove());
+    }
+  }
+
+  /** Judges the rows that still wait at the input's end. */
+  public void end() {
+    while (holdsRows()) {
+      judge(waiting.remove());
+    }
+  }
+
+  /** Lets the good rows go on that wait above a fault which ends the input. */
+  public void endAbove(long line) {
+    waiting.removeIf(row -> row.line >= line || fault(row) != null);
+    end();
+  }
+
+  private boolean isSettled(Row row) {
+    return row.mark == NO_MARK || shownMark != NO_MARK;
+  }
+
+  private void judge(Row row) {
+    if (fault(row) instanceof String fault) {
+      batches.reject(row.line, fault);
+    } else {
+      batches
+          .rows()
+          .add(row.sensor, 0, row.sensor.length, row.timeMillis, row.latE7, row.lonE7, row.valueE6);
+      batches.rows().tagLast(row.tags);
+      batches.handOnIfFull();
+    }
+  }
+
+  private @Nullable String fault(Row row) {
+    char decimalMark = shownMark == NO_MARK ? presumedMark : shownMark;
+    return row.mark == NO_MARK || row.mark == decimalMark ? null : ambiguity(row);
+  }
+
+  private String ambiguity(Row row) {
+    return "value is ambiguous, as its '"
+        + row.mark
+        + "' may group thousands: it is "
+        + Decimals.value(row.valueE6)
+        + " or "
+        + row.valueE6 / 1000
+        + (batches.format == InputFormat.LINE
+            ? "; send it as a field without quotes"
+            : "; name the decimal mark with decimal=point or decimal=comma");
+  }
+}

@@ -1,0 +1,324 @@
+package io.gridfold.input.row;
+
+import io.gridfold.input.text.BadInputException;
+import io.gridfold.input.text.InputLimits;
+import io.gridfold.input.text.PointText;
+import io.gridfold.input.text.SensorText;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.Tag;
+import io.gridfold.reading.Tags;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row being read, in any format. Fields are converted as they arrive, since the tokenizers
+ * reuse their buffers, and faults wait for the row's end. One thread uses it.
+ */
+public final class RowDraft {
+  private final InputOptions options;
+  private final NumberReader numbers;
+  private final LongSupplier clockMillis;
+  private final Batches batches;
+  private final byte[] sensor = new byte[Rows.MAX_SENSOR_BYTES];
+  private final @Nullable String[] faults = new String[Field.ALL.size()];
+  private final int[] choices = new int[Tags.MOST];
+  private final boolean hasConstant;
+  private String date = "";
+  private String clock = "";
+  private int faultyFields;
+  private int sensorLength;
+  private long timeMillis;
+  private int latE7;
+  private int lonE7;
+  private long valueE6;
+  private boolean sensorMayBeRounded;
+
+  /** The {@link Hemispheres} that the row's unread cells name. */
+  private int unreadHemispheres;
+
+  /** What the cells that {@code hemispheres=} names say, or 0 with no such cells. */
+  private int latSign;
+
+  private int lonSign;
+
+  public RowDraft(
+      InputOptions options, char likelyMark, LongSupplier clockMillis, Batches batches) {
+    this.options = options;
+    this.numbers = new NumberReader(options.decimalMark, likelyMark, batches.doubts);
+    this.clockMillis = clockMillis;
+    this.batches = batches;
+    hasConstant = options.constantE6 != null;
+    valueE6 = options.constantE6 == null ? 0 : options.constantE6;
+  }
+
+  /** Sets a field, in place of whatever it held. All but a sensor may have blanks around it. */
+  public void set(Field field, char[] text, int start, int end) {
+    int from = field == Field.SENSOR ? start : skipBlanks(text, start, end);
+    int until = field == Field.SENSOR ? end : dropBlanks(text, from, end);
+    if (from == until && field.tag() < 0) {
+      fail(field, field.key + " is empty");
+    } else {
+      setTrimmed(field, text, from, until);
+    }
+  }
+
+  /** As {@link #set}, for text that is not empty and has no blanks around it. */
+  public void setTrimmed(Field field, char[] text, int from, int until) {
+    convert(field, text, from, until, false);
+  }
+
+  /** As {@link #set}, for a bare number of JSON or line protocol. */
+  public void setNumber(Field field, char[] text, int from, int until) {
+    convert(field, text, from, until, true);
+  }
+
+  private void convert(Field field, char[] text, int from, int until, boolean bare) {
+    try {
+      switch (field) {
+        case SENSOR -> setSensor(text, from, until);
+        case TIME -> setTime(text, from, until);
+        case LAT -> latE7 = numbers.position(field, text, from, until);
+        case LON -> lonE7 = numbers.position(field, text, from, until);
+        case VALUE -> setValue(text, from, until, bare);
+        case POSITION -> setPosition(text, from, until);
+        case NORTH_SOUTH -> latSign = Hemispheres.sign(field, text, from, until);
+        case EAST_WEST -> lonSign = Hemispheres.sign(field, text, from, until);
+        case FIRST_TAG, SECOND_TAG, THIRD_TAG, FOURTH_TAG ->
+            choices[field.tag()] = options.tagReader.require(field.tag(), text, from, until);
+        case DATE -> date = new String(text, from, until - from);
+        case CLOCK -> clock = new String(text, from, until - from);
+      }
+      faultyFields &= ~field.bit();
+    } catch (BadInputException e) {
+      fail(field, e.reason());
+    }
+  }
+
+  private void setSensor(char[] text, int from, int until) {
+    sensorLength = SensorText.encode(text, from, until, sensor);
+    sensorMayBeRounded = options.checksSensors && SensorText.mayBeRounded(sensor, 0, sensorLength);
+  }
+
+  /** Takes this row's sensor as it is. */
+  public void trustSensor() {
+    sensorMayBeRounded = false;
+  }
+
+  /** Takes text of the row that holds no field. */
+  public void passUnread(char[] text, int from, int until) {
+    if (options.checksHemispheres) {
+      unreadHemispheres |= Hemispheres.of(text, from, until);
+    }
+  }
+
+  /** The same, for text that has a key, unless it is in an array. */
+  public void passUnread(@Nullable String key, char[] text, int from, int until) {
+    if (Hemispheres.of(text, from, until) != 0 && (key == null || Hemispheres.mayBeUnder(key))) {
+      passUnread(text, from, until);
+    }
+  }
+
+  private void setTime(char[] text, int from, int until) {
+    timeMillis = options.times.read(text, from, until, clockMillis.getAsLong());
+  }
+
+  private void setValue(char[] text, int from, int until, boolean bare) {
+    if (!hasConstant) {
+      valueE6 = numbers.value(text, from, until, bare);
+    }
+  }
+
+  private void setPosition(char[] text, int from, int until) {
+    if (text[from] <= '9') {
+      setPair(text, from, until);
+      return;
+    }
+    String cell = new String(text, from, until - from);
+    String pair = PointText.asPair(cell);
+    if (!pair.equals(cell) && !options.hasPositionOrder) {
+      throw new BadInputException(
+          "position "
+              + BadInputException.quote(cell)
+              + " is not a pair whose order is known; give position_order=lon,lat or position_order=lat,lon");
+    }
+    setPair(pair.toCharArray(), 0, pair.length());
+  }
+
+  /** Reads two numbers with a comma between them, perhaps in parentheses. */
+  private void setPair(char[] text, int from, int until) {
+    int inset = text[from] == '(' && text[until - 1] == ')' ? 1 : 0;
+    int comma = from;
+    while (comma < until && text[comma] != ',') {
+      comma++;
+    }
+    if (comma == until) {
+      throw new BadInputException(
+          "position "
+              + BadInputException.quote(text, from, until)
+              + " is not a latitude and a longitude, as in 52.52,13.40");
+    }
+    if (options.lonComesFirst) {
+      lonE7 = partOfPosition(Field.LON, text, from + inset, comma);
+      latE7 = partOfPosition(Field.LAT, text, comma + 1, until - inset);
+    } else {
+      latE7 = partOfPosition(Field.LAT, text, from + inset, comma);
+      lonE7 = partOfPosition(Field.LON, text, comma + 1, until - inset);
+    }
+  }
+
+  private int partOfPosition(Field field, char[] text, int start, int end) {
+    int from = skipBlanks(text, start, end);
+    return numbers.partOfPosition(field, text, from, dropBlanks(text, from, end));
+  }
+
+  /** Says that a tag has no value. */
+  public void setNull(Field tag) {
+    choices[tag.tag()] = Tag.NULL;
+    faultyFields &= ~tag.bit();
+  }
+
+  public void setMillis(long millis) {
+    timeMillis = millis;
+  }
+
+  /** Sets the time from its two parts, which have been set or failed. */
+  public void joinTime() {
+    char[] joined = options.times.join(date, clock).toCharArray();
+    if ((faultyFields & Field.TIME_PARTS) == 0) {
+      setTrimmed(Field.TIME, joined, 0, joined.length);
+    }
+  }
+
+  /**
+   * Settles a row whose keys have all passed, and hold every needed field. Gives what is wrong with
+   * it as a whole.
+   */
+  public @Nullable String settle(KeyChoice choice) {
+    batches.find(choice.seen());
+    for (int tied = choice.tied(); tied != 0; tied &= tied - 1) {
+      fail(Field.first(tied), options.names.repeated(Field.first(tied), "key"));
+    }
+    if ((choice.seen() & Field.TIME.bit()) != 0) {
+      faultyFields &= ~Field.TIME_PARTS;
+    } else if ((choice.seen() & Field.TIME_PARTS) != 0) {
+      joinTime();
+    }
+    boolean twoValues = hasConstant && (choice.seen() & Field.VALUE.bit()) != 0;
+    return twoValues ? InputOptions.CONSTANT_AND_VALUE : null;
+  }
+
+  /** Whether no position has shown a decimal comma since the last that showed a point. */
+  public boolean readsPoints() {
+    return numbers.readsPoints();
+  }
+
+  public void fail(Field field, String reason) {
+    faultyFields |= field.bit();
+    faults[field.index()] = reason;
+  }
+
+  /** The latest sensor that was valid. */
+  public String sensor() {
+    return new String(sensor, 0, sensorLength, StandardCharsets.UTF_8);
+  }
+
+  public boolean isFaulty() {
+    return faultyFields != 0;
+  }
+
+  /** Whether only its tags are bad, and {@link Batches#keepsBadTags such rows are handed on}. */
+  public boolean isKeptWithBadTags() {
+    return batches.keepsBadTags && isFaulty() && (faultyFields & ~Field.TAGS) == 0;
+  }
+
+  /** What is wrong with the first bad field of a row that {@link #isFaulty}. */
+  public String fieldFault() {
+    Field first = Field.first(faultyFields);
+    boolean swapped =
+        first == Field.LAT
+            && (faultyFields & Field.LON.bit()) == 0
+            && numbers.wouldFitSwapped(lonE7);
+    return faults[first.index()] + (swapped ? "; are latitude and longitude swapped?" : "");
+  }
+
+  /** Null if {@link #end} would take the row. */
+  public @Nullable String fault() {
+    if (isFaulty()) {
+      return fieldFault();
+    }
+    if (sensorMayBeRounded) {
+      return "sensor " + BadInputException.quote(sensor()) + InputLimits.LOST_DIGITS;
+    }
+    if ((latSign > 0 && latE7 < 0) || (lonSign > 0 && lonE7 < 0)) {
+      return "the position has a minus, but its hemisphere is N or E";
+    }
+    return Hemispheres.mayMove(unreadHemispheres, latE7, lonE7) ? Hemispheres.FAULT : null;
+  }
+
+  /** Ends a row whose needed fields have all been set or failed. */
+  public void end(long line) {
+    boolean badTags = isKeptWithBadTags();
+    if (fault() instanceof String fault) {
+      reject(line, fault);
+      if (!badTags) {
+        return;
+      }
+    }
+    unreadHemispheres = 0;
+    latE7 = latSign < 0 ? -Math.abs(latE7) : latE7;
+    lonE7 = lonSign < 0 ? -Math.abs(lonE7) : lonE7;
+    int tags = badTags ? Parsed.BAD_TAGS : options.tags().code(choices);
+    Arrays.fill(choices, Tag.NULL);
+    char mark = numbers.doubtfulMark();
+    boolean sure = mark == NumberReader.NO_MARK || mark == batches.doubts.shownMark();
+    if (sure && !batches.doubts.holdsRows()) {
+      batches.rows().add(sensor, 0, sensorLength, timeMillis, latE7, lonE7, valueE6);
+      batches.rows().tagLast(tags);
+    } else {
+      byte[] name = Arrays.copyOf(sensor, sensorLength);
+      batches.doubts.add(new Doubts.Row(line, name, timeMillis, latE7, lonE7, valueE6, tags, mark));
+    }
+  }
+
+  /** Ends a row that is bad as a whole. */
+  public void reject(long line, String reason) {
+    discard();
+    batches.reject(line, reason);
+  }
+
+  /** Ends a row that repeats the header. */
+  public void endHeader() {
+    discard();
+    batches.repeatHeader();
+  }
+
+  /** Ends a row that is no reading, and no fault either. */
+  public void discard() {
+    faultyFields = 0;
+    unreadHemispheres = 0;
+    Arrays.fill(choices, Tag.NULL);
+    numbers.forgetRow();
+  }
+
+  public static int skipBlanks(char[] text, int from, int until) {
+    int at = from;
+    while (at < until && isBlank(text[at])) {
+      at++;
+    }
+    return at;
+  }
+
+  public static int dropBlanks(char[] text, int from, int until) {
+    int at = until;
+    while (at > from && isBlank(text[at - 1])) {
+      at--;
+    }
+    return at;
+  }
+
+  private static boolean isBlank(char c) {
+    return c == ' ' || c == '\t' || c == '\u00a0';
+  }
+}

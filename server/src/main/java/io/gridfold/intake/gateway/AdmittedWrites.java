@@ -1,0 +1,158 @@
+package io.gridfold.intake.gateway;
+
+import io.gridfold.admission.Credit;
+import io.gridfold.admission.Flow;
+import io.gridfold.admission.WriteMemory;
+import io.gridfold.env.Tuning;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * The writes that a gateway has admitted and not yet answered. Only memory bounds them, so an
+ * election costs no write, until a stream's writer says that their flow is overloaded. The flow's
+ * credit is then what was acknowledged in the last second. Owned by the main loop.
+ */
+final class AdmittedWrites {
+  /** Shorter than clients' usual time-outs, since a write that is sent again is stored twice. */
+  private static final long QUEUE_NANOS = Tuning.SECONDS;
+
+  /** Whether a flow takes a write, and if not, why. */
+  enum Room {
+    ENOUGH,
+    /** The cluster stores the flow more slowly than it comes. */
+    OVERLOADED,
+    /** Writes have piled up because none is being confirmed. */
+    STALLED
+  }
+
+  private static final class Account {
+    final WriteMemory.Share memory;
+    final Credit credit;
+    long earnedAtNanos;
+    long overloadedAtNanos;
+    boolean overloaded;
+
+    Account(WriteMemory.Share memory, long nowNanos) {
+      this.memory = memory;
+      credit = new Credit(1, QUEUE_NANOS, nowNanos);
+      earnedAtNanos = nowNanos;
+    }
+  }
+
+  private record Admitted(Write write, Account account, long atNanos) {}
+
+  private final WriteMemory memory;
+  private final Map<Flow, Account> accounts = new HashMap<>();
+  private final Set<Admitted> admitted = new LinkedHashSet<>();
+
+  /** Any thread that holds a write's future may run its callbacks. */
+  private final Queue<Admitted> answered = new ConcurrentLinkedQueue<>();
+
+  private final Set<String> overloadedDatasets = ConcurrentHashMap.newKeySet();
+
+  /** When a write of any flow was last acknowledged, or the first came after a lull. */
+  private long earnedAtNanos;
+
+  AdmittedWrites(WriteMemory memory) {
+    this.memory = memory;
+  }
+
+  /** Admits the write if there is room. One of any size fits while there is no other. */
+  Room admit(Write write, long nowNanos) {
+    Account account =
+        accounts.computeIfAbsent(
+            write.flow(), _ -> new Account(memory.newGatewayShare(), nowNanos));
+    Room room = room(account, nowNanos);
+    if (room == Room.ENOUGH && !account.memory.stageHasRoomFor(write.bytes(), write.flow())) {
+      room = nowNanos - earnedAtNanos < QUEUE_NANOS ? Room.OVERLOADED : Room.STALLED;
+    }
+    if (room == Room.ENOUGH) {
+      earnedAtNanos = admitted.isEmpty() ? nowNanos : earnedAtNanos;
+      account.earnedAtNanos = account.memory.isEmpty() ? nowNanos : account.earnedAtNanos;
+      account.memory.add(write.bytes());
+      account.credit.spend(write.bytes());
+      var one = new Admitted(write, account, nowNanos);
+      admitted.add(one);
+      var _ = write.done().whenComplete((_, _) -> answered.add(one));
+    }
+    publish(write.flow(), account, nowNanos);
+    return room;
+  }
+
+  /** Takes what a writer has said of a flow. Writers differ, so one word does not clear it. */
+  void onLoad(Flow flow, boolean overloaded, long nowNanos) {
+    if (accounts.get(flow) instanceof Account account) {
+      account.overloadedAtNanos = overloaded ? nowNanos : account.overloadedAtNanos;
+      account.overloaded =
+          overloaded
+              || (account.overloaded && nowNanos - account.overloadedAtNanos < QUEUE_NANOS / 2);
+    }
+  }
+
+  /** Whether even a live write to the dataset would be refused as overload. Any thread may ask. */
+  boolean isOverloaded(String dataset) {
+    return overloadedDatasets.contains(dataset);
+  }
+
+  /** Whether it has forgotten every flow. */
+  boolean isEmpty() {
+    return accounts.isEmpty();
+  }
+
+  /** Gives the writes that are past their deadline, and forgets the flows that have gone quiet. */
+  List<Write> sweep(long nowNanos) {
+    accounts.forEach((flow, account) -> publish(flow, account, nowNanos));
+    accounts
+        .values()
+        .removeIf(one -> one.memory.isEmpty() && nowNanos - one.earnedAtNanos > QUEUE_NANOS);
+    var overdue = new ArrayList<Write>();
+    for (Admitted one : admitted) {
+      if (nowNanos - one.write.deadlineNanos() < 0) {
+        break;
+      }
+      overdue.add(one.write);
+    }
+    return overdue;
+  }
+
+  /** Gives back what the answered writes held. */
+  void settle(long nowNanos) {
+    for (Admitted one; (one = answered.poll()) != null; ) {
+      admitted.remove(one);
+      Account account = one.account;
+      account.memory.add(-one.write.bytes());
+      if (one.write.done().isCompletedExceptionally()) {
+        account.credit.writeOff(one.write.bytes());
+      } else {
+        account.credit.earn(one.write.bytes(), nowNanos - one.atNanos, nowNanos);
+        account.earnedAtNanos = nowNanos;
+        earnedAtNanos = nowNanos;
+      }
+      publish(one.write.flow(), account, nowNanos);
+    }
+  }
+
+  private void publish(Flow flow, Account account, long nowNanos) {
+    if (flow.isLive() && room(account, nowNanos) == Room.OVERLOADED) {
+      overloadedDatasets.add(flow.dataset());
+    } else if (flow.isLive()) {
+      overloadedDatasets.remove(flow.dataset());
+    }
+  }
+
+  private static Room room(Account account, long nowNanos) {
+    if (account.memory.hasRoom()) {
+      boolean spent = account.overloaded && account.credit.spentShare(nowNanos) >= 1;
+      return spent ? Room.OVERLOADED : Room.ENOUGH;
+    }
+    boolean flowing = nowNanos - account.earnedAtNanos < QUEUE_NANOS;
+    return account.overloaded || flowing ? Room.OVERLOADED : Room.STALLED;
+  }
+}

@@ -1,0 +1,118 @@
+package io.gridfold.intake.gateway;
+
+import io.gridfold.api.Refusal;
+import io.gridfold.api.Refusal.Reason;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.AdminCommands;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.LeaderMessage.AdminCommand.Place;
+import io.gridfold.ledger.LeaderMessage.FirstPlaces;
+import io.gridfold.reading.Rows;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Holds the writes to a dataset that does not exist, while it is created, and those to an empty one
+ * while it gets its first layer. Owned by the main loop.
+ */
+final class DatasetCreator {
+  private static final int MOST_PLACES = 1_024;
+
+  /** Past this, the writes go to the lone tile, well before their clients give up. */
+  private static final long LAYER_NANOS = 1_500 * Tuning.MILLIS;
+
+  private static final long LOOK_NANOS = 20 * Tuning.MILLIS;
+
+  private final Context context;
+  private final AdminCommands commands;
+  private final Consumer<Write> tryAgain;
+  private final Map<String, List<Write>> awaitingDataset = new HashMap<>();
+  private final Map<Integer, List<Write>> awaitingLayer = new HashMap<>();
+
+  /** The datasets whose writes never wait for a layer again. */
+  private final BitSet begun = new BitSet();
+
+  DatasetCreator(Context context, AdminCommands commands, Consumer<Write> tryAgain) {
+    this.context = context;
+    this.commands = commands;
+    this.tryAgain = tryAgain;
+  }
+
+  void createFor(Write write) {
+    String name = write.dataset();
+    if (!write.mayBeAdded() && commands.isAheadOfDeletion(name, write.sending())) {
+      context.freshness().fresh(_ -> refuseIfStillAhead(write));
+      return;
+    }
+    List<Write> waiting = awaitingDataset.computeIfAbsent(name, _ -> new ArrayList<>());
+    waiting.add(write);
+    if (waiting.size() == 1) {
+      var created = new CompletableFuture<Long>();
+      Runnable retry =
+          () -> {
+            awaitingDataset.remove(name);
+            release(waiting);
+          };
+      context
+          .loop()
+          .after(
+              created,
+              _ -> retry.run(),
+              failure -> {
+                if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
+                  waiting.forEach(other -> other.done().completeExceptionally(refusal));
+                }
+                retry.run();
+              });
+      commands.createIfMissing(name, places(write.rows()), write.sending(), created);
+    }
+  }
+
+  private void refuseIfStillAhead(Write write) {
+    if (commands.isAheadOfDeletion(write.dataset(), write.sending())) {
+      write.done().completeExceptionally(AdminCommands.aheadOfDeletion());
+    } else {
+      release(List.of(write));
+    }
+  }
+
+  /** Says whether it has taken the write, to give it back once the dataset has a layer. */
+  boolean holdsForLayer(int dataset, Write write) {
+    if (!begun.get(dataset) && write.rows().size() >= 2 * FirstPlaces.FOR_A_TILE) {
+      begun.set(dataset);
+      List<Place> places = places(write.rows());
+      if (FirstPlaces.areWanted(dataset, context) && places.stream().distinct().count() > 1) {
+        context.sendToLeader(new FirstPlaces(dataset, places));
+        awaitingLayer.put(dataset, new ArrayList<>());
+        awaitLayer(dataset, context.nowNanos() + LAYER_NANOS);
+      }
+    }
+    return awaitingLayer.get(dataset) instanceof List<Write> waiting && waiting.add(write);
+  }
+
+  private void awaitLayer(int dataset, long deadlineNanos) {
+    if (FirstPlaces.areWanted(dataset, context) && context.nowNanos() - deadlineNanos < 0) {
+      context.loop().schedule(LOOK_NANOS, () -> awaitLayer(dataset, deadlineNanos));
+    } else {
+      release(Objects.requireNonNull(awaitingLayer.remove(dataset)));
+    }
+  }
+
+  private void release(List<Write> waiting) {
+    waiting.stream().filter(write -> !write.done().isDone()).forEach(tryAgain);
+  }
+
+  private static List<Place> places(Rows rows) {
+    return IntStream.iterate(
+            0, row -> row < rows.size(), row -> row + Math.ceilDiv(rows.size(), MOST_PLACES))
+        .mapToObj(row -> new Place(rows.lonE7()[row], rows.latE7()[row]))
+        .toList();
+  }
+}

@@ -1,0 +1,104 @@
+package io.gridfold.intake.gateway;
+
+import io.gridfold.env.Backoff;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.map.StreamInfo;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Draws an open stream at random, passing over silent and slow ones. A slow one gets a single batch
+ * now and then, until it commits a few in a row in time. Owned by the main loop.
+ */
+final class PrefixChooser {
+  private static final Backoff TRY_AGAIN = new Backoff(Tuning.SECONDS, 10 * Tuning.SECONDS);
+
+  /** A writer that stalls again and again is prompt with a batch that comes as a stall ends. */
+  private static final int PROMPT_IN_A_ROW = 3;
+
+  private static final class Slow {
+    final long sinceNanos;
+    long restsUntilNanos;
+    int prompt;
+
+    Slow(long nowNanos) {
+      sinceNanos = nowNanos;
+      rest(nowNanos);
+    }
+
+    /** Each rest is as long as all before it, since a try delays a whole beat's writes. */
+    void rest(long nowNanos) {
+      restsUntilNanos = nowNanos + TRY_AGAIN.nanosAfter(3 * (nowNanos - sinceNanos));
+    }
+  }
+
+  private final Context context;
+  private final Map<Integer, Slow> slow = new HashMap<>();
+  private List<StreamInfo> open = List.of();
+  private long listedAtCut;
+
+  PrefixChooser(Context context) {
+    this.context = context;
+  }
+
+  void onSlow(StreamInfo stream) {
+    slow.computeIfAbsent(stream.id(), _ -> new Slow(context.nowNanos())).prompt = 0;
+  }
+
+  /** Takes a commit that no other stream had overtaken. */
+  void onPrompt(int stream, long sentAtNanos) {
+    if (slow.get(stream) instanceof Slow was && sentAtNanos - was.sinceNanos > 0) {
+      was.restsUntilNanos = context.nowNanos();
+      if (++was.prompt == PROMPT_IN_A_ROW) {
+        slow.remove(stream);
+      }
+    }
+  }
+
+  /**
+   * Null if no stream is open. A batch that has {@code left} a stream has no time for a second slow
+   * one, so it avoids that one's machine. A {@code suspect}'s machine comes after the other sound
+   * ones.
+   */
+  @Nullable StreamInfo choose(@Nullable StreamInfo left, @Nullable NodeId suspect) {
+    if (listedAtCut != context.map().changedAt()) {
+      listedAtCut = context.map().changedAt();
+      open = context.map().openStreams().toList();
+      slow.keySet().removeIf(stream -> !context.map().isOpen(stream));
+    }
+    if (open.isEmpty()) {
+      return null;
+    }
+    StreamInfo drawn = draw(open);
+    if (rank(drawn, left, suspect) > 0) {
+      var byRank =
+          open.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      stream -> rank(stream, left, suspect), TreeMap::new, Collectors.toList()));
+      drawn = draw(byRank.firstEntry().getValue());
+    }
+    if (slow.get(drawn.id()) instanceof Slow was) {
+      was.rest(context.nowNanos());
+    }
+    return drawn;
+  }
+
+  private StreamInfo draw(List<StreamInfo> streams) {
+    return streams.get(context.env().random().nextInt(streams.size()));
+  }
+
+  private int rank(StreamInfo stream, @Nullable StreamInfo left, @Nullable NodeId suspect) {
+    boolean doubtful =
+        (slow.get(stream.id()) instanceof Slow was && context.nowNanos() - was.restsUntilNanos < 0)
+            || (left != null && !context.map().failApart(stream.writer(), left.writer()));
+    boolean suspected = suspect != null && !context.map().failApart(stream.writer(), suspect);
+    return context.peers().isSilent(stream.writer()) ? 3 : doubtful ? 2 : suspected ? 1 : 0;
+  }
+}

@@ -1,0 +1,254 @@
+package io.gridfold.intake.stream;
+
+import io.gridfold.admission.Flow.Urgency;
+import io.gridfold.admission.WriteBudget;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.IntakeMessage.AskGroup;
+import io.gridfold.intake.IntakeMessage.AskProgress;
+import io.gridfold.intake.IntakeMessage.MemberAsk;
+import io.gridfold.intake.IntakeMessage.Progress;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.map.Tile;
+import io.gridfold.ledger.map.TileSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far tiles' replicas have applied the cuts, as they tell a stream's writer when it asks. A
+ * majority speaks for a tile, so a slow replica is left behind like a dead one. Writes that are not
+ * live, or are overloaded, also wait for the others while those are nearly as quick, or a long
+ * backfill would leave one so far behind that it had to be copied afresh. Those that are not live
+ * also wait for the end of a copy, which they could otherwise outrun for ever. Owned by the main
+ * loop.
+ */
+final class TileProgress {
+  private static final long LEAVE_BEHIND_NANOS = Tuning.SECONDS;
+
+  private static final int RELAYED_ASKS = 4;
+
+  private static final class Holder {
+    /** For each tile and urgency, the cut through which credit is earned. */
+    final Map<Integer, Map<Urgency, Long>> cuts = new HashMap<>();
+
+    /** For the other tiles, why there is no such cut. */
+    final Map<Integer, Long> excuses = new HashMap<>();
+
+    /** Since when it has been asked in vain. */
+    @Nullable Long silentSinceNanos;
+
+    WriteBudget budget = new WriteBudget(0, 0, 0, false);
+    boolean leftBehind;
+    int unanswered;
+
+    /** The newest cut whose credit it has kept back after a majority had applied it. */
+    long awaitedCut;
+
+    long awaitedSinceNanos;
+  }
+
+  private final Context context;
+  private final Map<NodeId, Holder> holders = new HashMap<>();
+
+  private long askedGroupsAtNanos;
+
+  /** Since when other machines have been asked, if none of them has answered. */
+  private @Nullable Long unansweredSinceNanos;
+
+  TileProgress(Context context) {
+    this.context = context;
+    askedGroupsAtNanos = context.nowNanos() - Tuning.SECONDS;
+  }
+
+  /** Relays save messages and cost time, so batches that wait do without them for longer. */
+  void ask(int stream, BitSet tiles, boolean waiting) {
+    var byNode = new LinkedHashMap<NodeId, List<Integer>>();
+    tiles.stream()
+        .forEach(id -> {
+          if (serving(id) instanceof Tile tile) {
+            tile.holders()
+                .forEach(node -> byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(id));
+          }
+        });
+    byNode.keySet().removeIf(node -> !context.map().isUp(node));
+    long now = context.nowNanos();
+    for (NodeId node : byNode.keySet()) {
+      if (holders.get(node) instanceof Holder holder && holder.silentSinceNanos == null) {
+        holder.silentSinceNanos = now;
+      }
+    }
+    if (byNode.keySet().stream().noneMatch(this::isRemote)) {
+      unansweredSinceNanos = null;
+    } else if (unansweredSinceNanos == null) {
+      unansweredSinceNanos = now;
+    }
+    if (byNode.size() <= context.tuning().fanOut() / (waiting ? 1 : 2)
+        || !context.map().groups().areFarFewerThan(byNode.size())) {
+      byNode.forEach((node, ids) -> context.send(node, new AskProgress(stream, now, ids)));
+    } else if (now - askedGroupsAtNanos >= context.view().cutGapNanos()) {
+      askedGroupsAtNanos = now;
+      askGroups(stream, byNode);
+    }
+  }
+
+  /** A node whose relay has brought nothing for long is asked directly, and the relay is probed. */
+  private void askGroups(int stream, Map<NodeId, List<Integer>> byNode) {
+    long now = context.nowNanos();
+    var byRelay = new LinkedHashMap<NodeId, List<MemberAsk>>();
+    byNode.forEach((node, ids) -> {
+      var ask = new AskProgress(stream, now, ids);
+      NodeId relay = context.map().groups().relay(stream, node, context.peers()::isSilent);
+      if (holders.computeIfAbsent(node, _ -> new Holder()).unanswered++ < RELAYED_ASKS) {
+        byRelay.computeIfAbsent(relay, _ -> new ArrayList<>()).add(new MemberAsk(node, ask));
+      } else {
+        context.peers().probe(relay);
+        context.send(node, ask);
+      }
+    });
+    byRelay.forEach((relay, members) -> context.send(relay, new AskGroup(members)));
+  }
+
+  void onProgress(NodeId from, Progress progress) {
+    long now = context.nowNanos();
+    Holder holder = holders.computeIfAbsent(from, _ -> new Holder());
+    holder.unanswered = 0;
+    holder.silentSinceNanos = null;
+    unansweredSinceNanos = isRemote(from) ? null : unansweredSinceNanos;
+    holder.budget = progress.budget();
+    List<Integer> tiles = progress.ask().tiles();
+    for (int i = 0; i < tiles.size(); i++) {
+      long cut = progress.cuts()[i];
+      if (cut < 0) {
+        holder.cuts.remove(tiles.get(i));
+        holder.excuses.put(tiles.get(i), cut);
+      } else {
+        holder.excuses.remove(tiles.get(i));
+        var known = holder.cuts.computeIfAbsent(tiles.get(i), _ -> new EnumMap<>(Urgency.class));
+        for (Urgency urgency : Urgency.values()) {
+          if (holder.budget.hasRoomFor(urgency)) {
+            known.merge(urgency, cut, Math::max);
+          }
+        }
+      }
+    }
+    boolean prompt = now - progress.ask().atNanos() < context.tuning().behindNanos() * 2 / 3;
+    holder.leftBehind = !prompt || (holder.leftBehind && !progress.level());
+  }
+
+  /** Whether no other machine answers. A tile that is only behind still says so. */
+  boolean isCutOff() {
+    return unansweredSinceNanos instanceof Long since
+        && context.nowNanos() - since > LEAVE_BEHIND_NANOS / 2;
+  }
+
+  private boolean isRemote(NodeId node) {
+    return context.map().failApart(node, context.self());
+  }
+
+  /** Whether all these tiles have applied a cut, and have room for more of this urgency. */
+  boolean hasApplied(TileSet tiles, long cut, Urgency urgency, boolean overloaded) {
+    var ids = new BitSet();
+    tiles.addTo(ids);
+    var lacking = new ArrayList<Holder>();
+    for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
+      if (serving(id) instanceof Tile tile
+          && (!hasMajority(tile, cut, urgency, lacking)
+              || (urgency != Urgency.LIVE && awaitsCopy(id)))) {
+        return false;
+      }
+    }
+    return (urgency == Urgency.LIVE && !overloaded)
+        || lacking.stream().noneMatch(one -> isAwaited(one, cut));
+  }
+
+  /**
+   * Replicas that are down, or have yet to get the tile, have no say. Nor have those that are
+   * catching up after a start, unless all are.
+   */
+  private boolean hasMajority(Tile tile, long cut, Urgency urgency, List<Holder> lacking) {
+    var applied = new ArrayList<NodeId>(tile.replicas().size());
+    int behind = 0;
+    int catchingUp = 0;
+    for (NodeId node : tile.replicas()) {
+      Holder holder = holders.computeIfAbsent(node, _ -> new Holder());
+      long excuse = holder.excuses.getOrDefault(tile.id(), 0L);
+      if (!context.map().isUp(node) || excuse == Progress.ABSENT || excuse == Progress.TOPPING_UP) {
+        continue;
+      }
+      if (holder.cuts.getOrDefault(tile.id(), Map.of()).getOrDefault(urgency, 0L) >= cut) {
+        applied.add(node);
+      } else {
+        behind++;
+        catchingUp += excuse == Progress.CATCHING_UP ? 1 : 0;
+        lacking.add(holder);
+      }
+    }
+    return behind == (applied.isEmpty() ? 0 : catchingUp)
+        || context.map().isMajority(applied, tile.replicas());
+  }
+
+  /**
+   * Whether one of these tiles wants such writes to come more slowly. For a live feed that takes
+   * most of its replicas, since queries can pass a single slow one over.
+   */
+  boolean slows(TileSet tiles, Urgency urgency, boolean overloaded) {
+    var ids = new BitSet();
+    tiles.addTo(ids);
+    for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
+      List<NodeId> replicas = serving(id) instanceof Tile tile ? tile.replicas() : List.of();
+      int asking = 0;
+      for (NodeId node : replicas) {
+        if (holders.get(node) instanceof Holder holder
+            && holder.budget.slows(urgency, overloaded, context.tuning())
+            && !isSilent(holder)
+            && context.map().isUp(node)) {
+          asking++;
+        }
+      }
+      if (asking > (urgency == Urgency.LIVE ? replicas.size() / 2 : 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isSilent(Holder holder) {
+    return holder.silentSinceNanos instanceof Long since
+        && context.nowNanos() - since > LEAVE_BEHIND_NANOS;
+  }
+
+  /** Whether some holder of the tile is fetching the last files of a copy. */
+  boolean awaitsCopy(int id) {
+    return serving(id) instanceof Tile tile
+        && tile.holders().stream()
+            .anyMatch(node ->
+                holders.get(node) instanceof Holder holder
+                    && holder.excuses.getOrDefault(tile.id(), 0L) == Progress.TOPPING_UP
+                    && !isSilent(holder));
+  }
+
+  private boolean isAwaited(Holder holder, long cut) {
+    long now = context.nowNanos();
+    if (cut > holder.awaitedCut) {
+      holder.awaitedSinceNanos = now;
+      holder.awaitedCut = cut;
+    }
+    holder.leftBehind |= now - holder.awaitedSinceNanos > LEAVE_BEHIND_NANOS;
+    return !holder.leftBehind;
+  }
+
+  /** No query waits for a tile that is only planned, or lacks readings. */
+  private @Nullable Tile serving(int id) {
+    return context.map().tile(id) instanceof Tile tile
+            && !tile.isPlanned()
+            && !context.map().gaps().lacksReadings(id)
+        ? tile
+        : null;
+  }
+}

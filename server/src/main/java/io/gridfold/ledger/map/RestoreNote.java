@@ -1,0 +1,26 @@
+package io.gridfold.ledger.map;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.gridfold.api.RestoreStep;
+
+/**
+ * What a restore has left with the cluster. Only the commands know what the text means.
+ *
+ * @param run names a run that tells how far it has come. Its next note replaces this one, which
+ *     also goes with its dataset. If it is empty, the note is one that a repository did not take.
+ *     That outlives its dataset, so that a backup can tell which saved readings were deleted
+ */
+public record RestoreNote(
+    @JsonProperty("dataset") int dataset,
+    @JsonProperty("text") String text,
+    @JsonProperty("run")
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        String run) {
+  public static RestoreNote of(Dataset dataset, RestoreStep step) {
+    return new RestoreNote(dataset.id(), step.origin(), step.source());
+  }
+}

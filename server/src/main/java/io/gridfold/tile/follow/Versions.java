@@ -1,0 +1,106 @@
+package io.gridfold.tile.follow;
+
+import io.gridfold.env.Tuning;
+import io.gridfold.peer.Retry;
+import io.gridfold.store.TileVersion;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's versions of the last two seconds, or fewer while memory is short. Each holds from its
+ * cut until the next. Owned by the main loop.
+ */
+public final class Versions {
+  /** A query's second attempt must still find its cut. */
+  private static final long KEEP_NANOS = Retry.OWED_AFTER_NANOS + Tuning.SECONDS / 2;
+
+  /** A query's first attempt finds its cut however short memory is. */
+  private static final long LEAST_NANOS = Tuning.SECONDS / 4;
+
+  private static final class Kept {
+    final long cut;
+    final long atNanos;
+    TileVersion version;
+
+    /** The heap that no later version needs, or -1 while the next may yet be rearranged. */
+    long ownBytes = -1;
+
+    Kept(long cut, TileVersion version, long atNanos) {
+      this.cut = cut;
+      this.version = version;
+      this.atNanos = atNanos;
+    }
+  }
+
+  private final ArrayDeque<Kept> kept = new ArrayDeque<>();
+
+  void add(long cut, TileVersion version, long nowNanos) {
+    kept.add(new Kept(cut, version, nowNanos));
+  }
+
+  boolean isSingle() {
+    return kept.size() == 1;
+  }
+
+  long newestCut() {
+    return kept.getLast().cut;
+  }
+
+  /** Swaps the newest version for one with the same readings. */
+  void rearrange(TileVersion version) {
+    kept.getLast().version = version;
+  }
+
+  /** The version at a cut, or null if it is older than those kept. */
+  @Nullable TileVersion at(long cut) {
+    for (Kept version : kept.reversed()) {
+      if (version.cut <= cut) {
+        return version.version;
+      }
+    }
+    return null;
+  }
+
+  /** The heap that only the versions before the newest keep. */
+  public long oldBytes() {
+    long bytes = 0;
+    Kept earlier = null;
+    for (Kept later : kept) {
+      bytes += earlier == null ? 0 : ownBytes(earlier, later);
+      earlier = later;
+    }
+    return bytes;
+  }
+
+  private long ownBytes(Kept one, Kept next) {
+    if (one.ownBytes >= 0) {
+      return one.ownBytes;
+    }
+    long bytes = one.version.heapArrays().bytesBeyond(next.version.heapArrays());
+    one.ownBytes = next.equals(kept.getLast()) ? -1 : bytes;
+    return bytes;
+  }
+
+  /** Drops the oldest early, to free so many of the {@link #oldBytes}. Returns how many it has. */
+  public long free(long wantedBytes, long nowNanos) {
+    long freed = 0;
+    while (freed < wantedBytes && removeReplaced(nowNanos - LEAST_NANOS) instanceof Kept gone) {
+      freed += ownBytes(gone, kept.getFirst());
+    }
+    return freed;
+  }
+
+  void expire(long nowNanos) {
+    while (removeReplaced(nowNanos - KEEP_NANOS) != null) {}
+  }
+
+  /** Removes the oldest, if the next had come by a time. */
+  private @Nullable Kept removeReplaced(long byNanos) {
+    Kept first = kept.removeFirst();
+    if (!kept.isEmpty() && byNanos - kept.getFirst().atNanos >= 0) {
+      return first;
+    }
+    kept.addFirst(first);
+    return null;
+  }
+}

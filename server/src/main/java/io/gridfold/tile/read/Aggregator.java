@@ -1,0 +1,323 @@
+package io.gridfold.tile.read;
+
+import io.gridfold.admission.LoadShedder;
+import io.gridfold.breakdown.BreakdownVisitor;
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.OutdatedException;
+import io.gridfold.env.QueryLoops;
+import io.gridfold.env.Tuning;
+import io.gridfold.env.Turn;
+import io.gridfold.ledger.Context;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Totals;
+import io.gridfold.tile.TileMessage.Outcome;
+import io.gridfold.tile.TileMessage.Read;
+import io.gridfold.tile.TileMessage.Result;
+import io.gridfold.tile.TileMessage.Results;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Computes totals off the main loop. A small read runs on a query loop. One that is large, or turns
+ * out to be, runs on all the threads for large queries, and takes turns with others between its
+ * shares. Any thread may call.
+ */
+public final class Aggregator {
+  /** A large read that has not begun is turned away once it has less time left than this. */
+  private static final long LEAST_LEFT_NANOS = Tuning.REQUEST_NANOS / 4;
+
+  private static final long TURN_NANOS = 2 * Tuning.MILLIS;
+  private static final long LONG_TURN_NANOS = 50 * Tuning.MILLIS;
+
+  private final Context context;
+  private final IntSupplier coldRanks;
+  private final QueryLoops loops;
+  private final LoadShedder small;
+  private final LoadShedder large;
+  private final RegionRoom regions;
+  private final TallyPool tallies;
+  private final SearchSamples samples;
+  private final LongConsumer timer;
+  private final LongConsumer turnedAwayCounter;
+
+  /** The unfinished jobs, by read. Ids are random enough that nodes do not share them. */
+  private final Map<Long, List<Job>> jobs = new ConcurrentHashMap<>();
+
+  /** Set with each read, since only the main loop may look at the map. */
+  private volatile Outcome failed = Outcome.ABSENT;
+
+  Aggregator(Context context, IntSupplier coldRanks) {
+    this.coldRanks = coldRanks;
+    this.context = context;
+    loops = context.env().queryLoops();
+    int cores = loops.count();
+    long memoryBytes = context.tuning().memoryBytes();
+    small = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.small(cores, memoryBytes));
+    large = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.large(cores));
+    regions = new RegionRoom(memoryBytes);
+    tallies = new TallyPool(memoryBytes / 4 / BreakdownVisitor.HEAP_BYTES_A_WORD, cores);
+    samples = new SearchSamples(context);
+    timer =
+        context.timer(
+            "gridfold_tile_query_seconds", "Time to compute one tile's share of a query.");
+    turnedAwayCounter =
+        context.counter(
+            "gridfold_queries_turned_away_total",
+            "Queries that found too many waiting for a core.");
+  }
+
+  public LoadShedder load(boolean isLarge) {
+    return isLarge ? large : small;
+  }
+
+  public SearchSamples samples() {
+    return samples;
+  }
+
+  public void onTurnedAway() {
+    turnedAwayCounter.accept(1);
+    loops.load().onQueryRefused();
+  }
+
+  /** The numbers of the shares for which an earlier copy of the read is still being computed. */
+  BitSet computing(long read) {
+    var numbers = new BitSet();
+    for (Job job : jobs.getOrDefault(read, List.of())) {
+      job.shares.forEach(pinned -> numbers.set(pinned.share().number()));
+    }
+    return numbers;
+  }
+
+  void start(NodeId from, Read read, List<Pinned> shares, long deadlineNanos) {
+    failed = Outcome.failed(context.map());
+    new Job(from, read, shares, read.large(), deadlineNanos).start();
+  }
+
+  void cancel(long read) {
+    jobs.getOrDefault(read, List.of()).forEach(Job::end);
+  }
+
+  /**
+   * Searches shares in order on the calling query loop, for as long as that stays brief. The shares
+   * that get no result belong on the threads for large queries.
+   */
+  public List<Result> searchBriefly(List<Pinned> shares, List<Buckets> parts) {
+    var results = new ArrayList<Result>(shares.size());
+    long startedAtNanos = context.nowNanos();
+    loops.runBriefly(() -> shares.forEach(pinned -> results.add(compute(pinned, parts))));
+    small.charge(context.nowNanos() - startedAtNanos);
+    return results;
+  }
+
+  /** Searches one share. A damaged replica is reported, and its share is absent. */
+  public Result compute(Pinned pinned, List<Buckets> parts) {
+    return compute(pinned, parts, new TallyPool.Borrower());
+  }
+
+  private Result compute(Pinned pinned, List<Buckets> parts, TallyPool.Borrower read) {
+    long startedAtNanos = context.nowNanos();
+    long cpuNanos = context.loop().cpuNanos();
+    Buckets buckets = parts.get(pinned.share().part());
+    samples.note(pinned.share(), parts);
+    long[] packed;
+    try (var room = tallies.new Loan(read)) {
+      packed = pinned.version().packed(pinned.share().clip(), buckets, room);
+    } catch (TallyPool.Crowded _) {
+      return Result.of(pinned.share(), Outcome.OVERLOADED);
+    } catch (DamagedFileException damage) {
+      context.loop().execute(() -> pinned.onDamage().accept(damage));
+      return Result.of(pinned.share(), Outcome.ABSENT);
+    } catch (OutdatedException _) {
+      return Result.of(pinned.share(), Outcome.OUTDATED);
+    } catch (Turn.Abandoned abandoned) {
+      throw abandoned;
+    } catch (RuntimeException failure) {
+      context.loop().onReadFailed(failure);
+      return Result.of(pinned.share(), failed);
+    }
+    long nanos = context.nowNanos() - startedAtNanos;
+    pinned.queryNanos().addAndGet(context.loop().cpuNanos() - cpuNanos);
+    timer.accept(nanos);
+    Totals.setSearchTime(packed, nanos);
+    return new Result(pinned.share().number(), Outcome.DONE, packed);
+  }
+
+  private final class Job {
+    private final NodeId from;
+    private final Read read;
+    private final List<Pinned> shares;
+    private final boolean isLarge;
+    private final LoadShedder load;
+    private final long deadlineNanos;
+    private final AtomicInteger threads = new AtomicInteger();
+    private final AtomicInteger begun = new AtomicInteger();
+    private final AtomicInteger finished = new AtomicInteger();
+    private final AtomicBoolean ended = new AtomicBoolean();
+    private final TallyPool.Borrower borrower = new TallyPool.Borrower();
+    private final long regionBytes;
+
+    /** The turns under way, and the job itself until it ends. The last gives its room back. */
+    private final AtomicInteger holders = new AtomicInteger(1);
+
+    Job(NodeId from, Read read, List<Pinned> shares, boolean isLarge, long deadlineNanos) {
+      this.from = from;
+      this.read = read;
+      this.shares = shares;
+      this.isLarge = isLarge;
+      this.deadlineNanos = deadlineNanos;
+      load = load(isLarge);
+      regionBytes =
+          read.large() && !from.equals(context.self()) ? RegionRoom.bytesOf(read.parts()) : 0;
+    }
+
+    void start() {
+      // An ordinary query that turns out long is not refused for a flood of huge ones.
+      boolean turnedLarge = isLarge && !Read.isLarge(read.parts());
+      if (!(turnedLarge ? load.admitFavoured() : load.admit())) {
+        turnAway();
+        return;
+      }
+      if (regionBytes > 0 && !regions.take(regionBytes)) {
+        load.release(false);
+        turnAway();
+        return;
+      }
+      jobs.merge(
+          read.read(), List.of(this), (a, b) -> Stream.concat(a.stream(), b.stream()).toList());
+      if (!isLarge) {
+        loops.queue(this::runSmall);
+        return;
+      }
+      // Pieces that are kept take little time, and would crowd the loops if they took every core.
+      boolean pieces = read.large() && read.parts().getFirst().asked() != null;
+      widenTo(pieces ? 1 : loops.count());
+    }
+
+    private void widenTo(int wanted) {
+      int most = Math.min(shares.size(), wanted);
+      for (int i = threads.getAndAccumulate(most, Math::max); i < most; i++) {
+        queueTurn();
+      }
+    }
+
+    private void queueTurn() {
+      context.env().heavy().execute(this::takeTurn);
+    }
+
+    private void runSmall() {
+      if (!hasTime(0)) {
+        return;
+      }
+      begun.set(shares.size());
+      List<Result> results = searchBriefly(shares, read.parts());
+      if (end()) {
+        reply(results);
+        if (results.size() < shares.size()) {
+          var rest = shares.subList(results.size(), shares.size());
+          new Job(from, read, rest, true, deadlineNanos).start();
+        }
+      }
+    }
+
+    private void takeTurn() {
+      if (holders.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0) {
+        try {
+          search();
+        } finally {
+          letGo();
+        }
+      }
+    }
+
+    private void letGo() {
+      if (holders.decrementAndGet() == 0 && regionBytes > 0) {
+        regions.giveBack(regionBytes);
+      }
+    }
+
+    private void search() {
+      var results = new ArrayList<Result>();
+      long startedAtNanos = context.nowNanos();
+      long roomBytes = context.tuning().pageBytes();
+      // A turn that did nothing would not be queued again.
+      while ((results.isEmpty() || context.nowNanos() - startedAtNanos < TURN_NANOS)
+          && roomBytes > 0
+          && hasTime(begun.get() == 0 ? LEAST_LEFT_NANOS : 0)) {
+        int next = begun.getAndIncrement();
+        if (next >= shares.size()) {
+          break;
+        }
+        if (Turn.runUntil(
+            () -> !hasTime(0),
+            () -> results.add(compute(shares.get(next), read.parts(), borrower)))) {
+          roomBytes -= (long) Long.BYTES * results.getLast().totals().length;
+        }
+      }
+      load.charge(context.nowNanos() - startedAtNanos);
+      if (results.isEmpty()) {
+        return;
+      }
+      reply(results);
+      if (finished.addAndGet(results.size()) == shares.size()) {
+        // Behind the reply, so that a repeat of the read meets one or the other.
+        context.loop().execute(this::end);
+      } else if (begun.get() < shares.size()) {
+        if (roomBytes > 0) {
+          queueTurn();
+        } else {
+          // Behind the reply, so that results do not pile up faster than the main loop takes them.
+          context.loop().execute(this::queueTurn);
+        }
+        if (context.nowNanos() - startedAtNanos > LONG_TURN_NANOS) {
+          widenTo(loops.count());
+        }
+      }
+    }
+
+    /** Turns the job away if it has less time left than this. */
+    private boolean hasTime(long neededNanos) {
+      if (deadlineNanos - context.nowNanos() < neededNanos && end()) {
+        turnAway();
+      }
+      return !ended.get();
+    }
+
+    private void turnAway() {
+      onTurnedAway();
+      reply(
+          shares.stream()
+              .skip(begun.get())
+              .map(left -> Result.of(left.share(), Outcome.OVERLOADED))
+              .toList());
+    }
+
+    private void reply(List<Result> results) {
+      if (!results.isEmpty()) {
+        context.send(
+            from, new Results(read.read(), results, load.waitNanos(), coldRanks.getAsInt()));
+      }
+    }
+
+    /** Says whether this call ended it. */
+    boolean end() {
+      if (ended.getAndSet(true)) {
+        return false;
+      }
+      load.release(begun.get() > 0);
+      letGo();
+      jobs.computeIfPresent(
+          read.read(),
+          (_, all) -> all.size() == 1 ? null : all.stream().filter(job -> !equals(job)).toList());
+      return true;
+    }
+  }
+}
