@@ -24,6 +24,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <vector.module>--add-modules=jdk.incubator.vector</vector.module>
     <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:BadInstanceof:OFF -XepOpt:NullAway:AnnotatedPackages=io.gridfold -XepOpt:NullAway:JSpecifyMode=true</errorprone>
+    <lint.source>${errorprone} -Xep:NullAway:ERROR</lint.source>
+    <lint.tests>${errorprone} -Xep:NullAway:OFF</lint.tests>
   </properties>
   <dependencyManagement>
     <dependencies>
@@ -165,7 +167,7 @@
             <id>default-compile</id>
             <configuration>
               <compilerArgs combine.children="append">
-                <arg>${errorprone} -Xep:NullAway:ERROR</arg>
+                <arg>${lint.source}</arg>
               </compilerArgs>
             </configuration>
           </execution>
@@ -173,7 +175,7 @@
             <id>default-testCompile</id>
             <configuration>
               <compilerArgs combine.children="append">
-                <arg>${errorprone} -Xep:NullAway:OFF</arg>
+                <arg>${lint.tests}</arg>
               </compilerArgs>
             </configuration>
           </execution>
@@ -191,6 +193,20 @@
     </plugins>
   </build>
   <profiles>
+    <!-- "mvn -Dnolint" leaves out Error Prone, NullAway and the format check, which take most of a build's time. -->
+    <profile>
+      <id>nolint</id>
+      <activation>
+        <property>
+          <name>nolint</name>
+        </property>
+      </activation>
+      <properties>
+        <lint.source>-proc:none</lint.source>
+        <lint.tests>-proc:none</lint.tests>
+        <spotless.check.skip>true</spotless.check.skip>
+      </properties>
+    </profile>
     <profile>
       <id>peers</id>
       <modules>
