@@ -24,6 +24,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <vector.module>--add-modules=jdk.incubator.vector</vector.module>
     <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:BadInstanceof:OFF -XepOpt:NullAway:AnnotatedPackages=io.gridfold -XepOpt:NullAway:JSpecifyMode=true</errorprone>
+    <!-- Most tests keep one core busy, and the modules are tested side by side. -->
+    <test.forks>0.25C</test.forks>
     <lint.source>${errorprone} -Xep:NullAway:ERROR</lint.source>
     <lint.tests>${errorprone} -Xep:NullAway:OFF</lint.tests>
   </properties>
@@ -186,8 +188,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED</argLine>
-          <!-- Most tests keep one core busy. -->
-          <forkCount>0.1C</forkCount>
+          <forkCount>${test.forks}</forkCount>
         </configuration>
       </plugin>
     </plugins>

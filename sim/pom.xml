@@ -29,7 +29,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- Simulated time does not depend on how busy the machine is. -->
-          <forkCount>0.2C</forkCount>
+          <forkCount>0.4C</forkCount>
           <systemPropertyVariables>
             <slf4j.provider>io.gridfold.sim.world.TraceLogs</slf4j.provider>
           </systemPropertyVariables>

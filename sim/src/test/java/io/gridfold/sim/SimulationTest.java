@@ -11,7 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 
 class SimulationTest {
-  private static final int SEEDS = 1_000;
+  /** The quick check asks for fewer. */
+  private static final int SEEDS = Integer.getInteger("gridfold.seeds", 1_000);
+
   private static final int CROWD_SEEDS = 12;
 
   @Test

@@ -1,0 +1,111 @@
+#!/usr/bin/env bash
+# The other scripts in this folder source this file, to run their steps side by side.
+
+JAVA_HOME=$(bin/gridfold --java-home)
+# Only the test of the start cache makes one.
+export JAVA_HOME GRIDFOLD_NO_PREPARE=1
+
+logs=$PWD/target/checks
+mkdir -p "$logs"
+steps=()
+
+maven() {
+  mvn --batch-mode --no-transfer-progress "$@"
+}
+
+# Starts a step: a name, and its command. With few cores the steps run in turn.
+step() {
+  local name=$1
+  shift
+  (
+    began=$SECONDS
+    # In a subshell of its own, so that the first failure within a function ends the step.
+    ("$@") >"$logs/$name.log" 2>&1 </dev/null &
+    if wait $!; then
+      echo "$name passed in $((SECONDS - began)) s"
+      grep -E '^\[[A-Z]+\] Tests run:.*Skipped: [0-9]+$' "$logs/$name.log" || true
+    else
+      echo "$name FAILED after $((SECONDS - began)) s. This ends $logs/$name.log:"
+      tail -n 150 "$logs/$name.log"
+      exit 1
+    fi
+  ) &
+  steps+=($!)
+  (($(nproc) >= 16)) || finish_steps
+}
+
+# Waits for every step, and exits with 1 if one has failed.
+finish_steps() {
+  local pid failed=0
+  for pid in "${steps[@]}"; do
+    wait "$pid" || failed=1
+  done
+  steps=()
+  ((failed == 0)) || exit 1
+}
+
+# Runs a command on the cores that others leave idle. That suits whatever no real clock can fail,
+# and keeps it from starving the tests of real nodes.
+on_idle_cores() {
+  chrt --idle --pid 0 "$BASHPID"
+  "$@"
+}
+
+# Builds the jars, the release and the tests, once for all the steps. They must not write to these.
+build() {
+  [[ -z ${GRIDFOLD_BUILT:-} ]] || return 0
+  rm -rf ./*/target/{surefire,failsafe}-reports
+  # One test runs, so that Maven fetches its test runner before several steps would at once.
+  step build maven --threads 3 -Dnolint -Dtest=LayoutTest -Dsurefire.failIfNoSpecifiedTests=false \
+    -DskipITs -Dmdep.outputFile=target/class-path verify dependency:build-classpath
+  finish_steps
+  export GRIDFOLD_BUILT=1 GRIDFOLD_NO_BUILD=1
+}
+
+# Runs Maven's goals on the build. The phase "compile" does nothing but let modules find each other.
+on_build() {
+  maven -Dnolint -Dmaven.main.skip -Dmaven.resources.skip -Dsurefire.failIfNoSpecifiedTests=false \
+    -Dfailsafe.failIfNoSpecifiedTests=false --also-make compile "$@"
+}
+
+# Starts a step for each module's unit tests. Takes Surefire's patterns of classes to leave out, each
+# after a comma, and then any arguments for Maven.
+start_unit_tests() {
+  local module left_out=${1:-}
+  step sim on_idle_cores on_build --projects sim surefire:test "-Dtest=io/gridfold/sim/**/*Test$left_out" "${@:2}"
+  step server on_build --projects server surefire:test "-Dtest=*Test$left_out" "${@:2}"
+  for module in cli bench chaos client; do
+    step "$module" on_build --projects "$module" surefire:test -Dtest.forks=2 \
+      "-Dtest=io/gridfold/$module/**/*Test$left_out" "${@:2}"
+  done
+}
+
+# Runs the tests that start real nodes. Any arguments go to Maven.
+test_real_nodes() {
+  on_build --projects cli failsafe:integration-test failsafe:verify "$@"
+}
+
+# Checks the format, and compiles with Error Prone and NullAway. It leaves the build alone.
+lint_java() {
+  local copy
+  copy=$(mktemp -d)
+  # shellcheck disable=SC2064 # The variable is gone when the trap runs.
+  trap "rm -r '$copy'" EXIT
+  cp -r --parents pom.xml LICENSE ./*/pom.xml ./*/src "$copy"
+  maven --file "$copy/pom.xml" --threads 3 spotless:check test-compile
+}
+
+# Lints everything that is not Java or the map page.
+lint_scripts() {
+  local scripts
+  mapfile -t scripts < <(git grep -lE '^#!/usr/bin/env bash' -- ':!*.md')
+  shellcheck "${scripts[@]}"
+  shfmt --diff --indent 2 --case-indent "${scripts[@]}"
+  flake8 --config known-issues/.flake8 cli/src/test
+  mypy --strict --cache-dir /dev/null --ignore-missing-imports cli/src/test/resources
+  flake8 --config known-issues/.flake8 known-issues known-issues/run sim/model
+  mypy --strict --cache-dir /dev/null known-issues known-issues/run sim/model
+  clang-format --dry-run --Werror sim/model/votes.cpp
+  cppcheck --quiet --enable=warning,portability,performance --error-exitcode=1 sim/model/votes.cpp
+  promtool test rules deploy/alerts-test.yml
+}
