@@ -68,15 +68,22 @@ on_build() {
     -Dfailsafe.failIfNoSpecifiedTests=false --also-make compile "$@"
 }
 
-# Starts a step for each module's unit tests. Takes Surefire's patterns of classes to leave out, each
-# after a comma, and then any arguments for Maven.
+# Runs a module's unit tests, but not those of the modules below it, nor the classes that a file
+# lists. Further arguments go to Maven.
+test_module() {
+  local module=$1 left_out=$2 classes
+  classes=$(find "$module/src/test/java" -name '*Test.java' -printf '%P\n' |
+    { grep -vwFf <(grep '^[A-Z]' "$left_out") || true; } | paste -sd,)
+  on_build --projects "$module" surefire:test "-Dtest=$classes" "${@:3}"
+}
+
+# Starts that as a step for each module.
 start_unit_tests() {
-  local module left_out=${1:-}
-  step sim on_idle_cores on_build --projects sim surefire:test "-Dtest=io/gridfold/sim/**/*Test$left_out" "${@:2}"
-  step server on_build --projects server surefire:test "-Dtest=*Test$left_out" "${@:2}"
+  local module
+  step sim on_idle_cores test_module sim "$@"
+  step server test_module server "$@"
   for module in cli bench chaos client; do
-    step "$module" on_build --projects "$module" surefire:test -Dtest.forks=2 \
-      "-Dtest=io/gridfold/$module/**/*Test$left_out" "${@:2}"
+    step "$module" test_module "$module" "$@" -Dtest.forks=2
   done
 }
 
