@@ -39,7 +39,7 @@ class SimulationTest {
     }
     long answers = sweep.counts().get("checked answers").total();
     long exact = sweep.counts().get("checked answers equal to a scan").total();
-    assertTrue(answers > 20 * SEEDS && exact > answers * 0.95, exact + " of " + answers);
+    assertTrue(answers > 20L * SEEDS && exact > answers * 0.95, exact + " of " + answers);
   }
 
   @Test
