@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.gridfold</groupId>
   <artifactId>gridfold</artifactId>
-  <version>0.5.1</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Gridfold</name>
   <licenses>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.gridfold</groupId>
     <artifactId>gridfold</artifactId>
-    <version>0.5.1</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>gridfold-client</artifactId>
   <properties>

@@ -64,7 +64,7 @@ spec:
                 matchLabels: { app: gridfold }
       initContainers:
         - name: own-voucher-folder
-          image: gridfold:0.5.1
+          image: gridfold:0.6.0
           command: [chown, "8400:8400", /run/gridfold, /var/cache/gridfold/vouchers]
           securityContext: { runAsUser: 0 }
           volumeMounts:
@@ -72,7 +72,7 @@ spec:
             - { name: voucher-copy, mountPath: /var/cache/gridfold/vouchers }
       containers:
         - name: node
-          image: gridfold:0.5.1
+          image: gridfold:0.6.0
           args:
             - node
             - --name=$(POD)

@@ -99,7 +99,7 @@ class StoredFormatTest {
 
   @Test
   void aLaterVersionIsRefused() {
-    byte[] later = Stored.encode(new ChunkKey(3, 4), Stored.PACKED_VERSION + 1);
+    byte[] later = Stored.encode(new ChunkKey(3, 4), Stored.NEWEST_VERSION + 1);
     assertThrows(IllegalArgumentException.class, () -> Stored.decode(later, ChunkKey.class));
   }
 

@@ -18,6 +18,7 @@ public final class ClientBuilder {
           .version(HttpClient.Version.HTTP_1_1)
           .connectTimeout(Duration.ofSeconds(3));
   private @Nullable String token;
+  private boolean refusesOlderNodes;
   private Duration hedgeAfter = Duration.ofMillis(50);
   private Duration retryWritesFor = Duration.ofMinutes(2);
   private Consumer<GridfoldException> onRetry = failure -> {};
@@ -65,13 +66,24 @@ public final class ClientBuilder {
     return this;
   }
 
+  /** Makes the first call fail, before it has any effect, if a node is older than 0.6.0. */
+  public ClientBuilder refuseOlderNodes() {
+    refusesOlderNodes = true;
+    return this;
+  }
+
   public Gridfold build() {
     if (urls.stream().allMatch(url -> url.getScheme().equals("http"))) {
       http.sslContext(Trust.unused()).sslParameters(new SSLParameters());
     }
     return new Gridfold(
         new Caller(
-            new Transport(http.build(), token, new ClusterId(), new AdminCut(), new Uplink()),
+            new Transport(
+                http.build(),
+                token,
+                new ClusterId(refusesOlderNodes),
+                new AdminCut(),
+                new Uplink()),
             new Nodes(urls),
             hedgeAfter,
             retryWritesFor,

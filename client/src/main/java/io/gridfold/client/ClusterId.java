@@ -29,6 +29,23 @@ final class ClusterId {
 
   private final AtomicReference<@Nullable Member> first = new AtomicReference<>();
 
+  private final boolean refusesOlderNodes;
+
+  ClusterId(boolean refusesOlderNodes) {
+    this.refusesOlderNodes = refusesOlderNodes;
+  }
+
+  void checkRelease(Member member, HttpResponse<?> reply) {
+    if (refusesOlderNodes && reply.headers().firstValue("Gridfold-Protocol").isEmpty()) {
+      throw new GridfoldException(
+          400,
+          member.node
+              + " runs a release before 0.6.0, or a proxy drops its header Gridfold-Protocol."
+              + " Use that release's command, or upgrade the cluster",
+          null);
+    }
+  }
+
   Optional<String> get() {
     return Optional.ofNullable(first.get()).map(Member::cluster);
   }

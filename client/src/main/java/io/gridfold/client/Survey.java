@@ -96,7 +96,11 @@ final class Survey {
 
   private void heard(URI node, HttpResponse<Body> reply) {
     replies.add(reply);
-    Member.of(node, reply).ifPresent(members::add);
+    Member.of(node, reply)
+        .ifPresent(member -> {
+          transport.cluster().checkRelease(member, reply);
+          members.add(member);
+        });
     int status = reply.statusCode();
     if (GridfoldException.isTransient(status)) {
       unready =

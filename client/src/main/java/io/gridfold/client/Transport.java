@@ -116,8 +116,8 @@ record Transport(
       built.method(request.method(), traffic.watch(request.body()));
       built.header("Content-Type", request.contentType());
     }
-    // A node tells older commands, which may have dropped tags, by the JDK's own name here.
-    built.header("User-Agent", "gridfold-client");
+    // A node tells older commands by the lack of a version here.
+    built.header("User-Agent", "gridfold-client/2");
     if (token != null) {
       built.header("Authorization", "Bearer " + token);
     }

@@ -13,7 +13,7 @@ import io.gridfold.intake.log.DiskReserve;
 import io.gridfold.intake.stream.IntakeReplica;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Relays;
-import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.FeatureLevel;
 import io.gridfold.tile.replica.Holdings;
 import io.gridfold.tile.replica.Loads;
 import io.gridfold.tile.replica.Tiles;
@@ -155,9 +155,7 @@ public final class Heart {
     isolation.advance(periodNanos(context));
     if (to != null && !isSilent()) {
       context.send(to, new Heartbeats(List.of(beat), relayed));
-    } else if (aside
-        && context.map().has(Feature.ASIDE_WARNINGS)
-        && context.view().leader() instanceof NodeId leader) {
+    } else if (aside && context.view().leader() instanceof NodeId leader) {
       context.send(leader, new ControlMessage.Aside(beat.warnings()));
     }
     context.loop().scheduleNext(periodNanos(context), this::beat);
@@ -184,7 +182,7 @@ public final class Heart {
         context.env().wallClock().millis(),
         loads,
         samples,
-        Feature.LEVEL,
+        FeatureLevel.NEWEST,
         warnings(),
         tokensDigest);
   }

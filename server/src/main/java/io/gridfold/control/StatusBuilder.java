@@ -18,7 +18,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.cut.Losses;
 import io.gridfold.ledger.map.ClusterMap;
-import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.FeatureLevel;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.StreamInfo;
 import io.gridfold.ledger.map.Tile;
@@ -201,11 +201,10 @@ final class StatusBuilder {
                     + " is nearly full, so it takes no new readings. Make room, set a retention, or drain it."));
     warnings.addAll(lacking());
     warnings.addAll(farBehind());
-    List<NodeId> older = Upgrade.below(Feature.LEVEL, map, heartbeats);
+    List<NodeId> older = Upgrade.below(FeatureLevel.NEWEST, map, heartbeats);
     if (!older.isEmpty()) {
       warnings.add(
-          Upgrade.UNFINISHED
-              + "these nodes are up and upgraded: "
+          "The upgrade is not finished until these nodes are up and upgraded: "
               + String.join(", ", names(older.subList(0, Math.min(older.size(), 10))))
               + ".");
     }

@@ -9,7 +9,6 @@ import io.gridfold.control.health.ControlMessage.TellReach;
 import io.gridfold.control.health.ControlMessage.TellStatus;
 import io.gridfold.control.health.ControlMessage.TellTurn;
 import io.gridfold.control.health.LastHeartbeats;
-import io.gridfold.control.policy.Upgrade;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
@@ -50,7 +49,7 @@ public final class StatusDesk {
             reply ->
                 then.accept(
                     reply != null
-                        ? Upgrade.warnedOf(reply.status(), context.map(), leader)
+                        ? reply.status()
                         : builder(new LastHeartbeats(context)).withoutLeader(ownWarnings)));
   }
 

@@ -15,7 +15,6 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.map.ClusterMap;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.Voters;
 import io.gridfold.peer.Peers;
@@ -102,7 +101,6 @@ final class StopCheck {
   private void judge() {
     List<String> obstacles = obstacles();
     if (obstacles.isEmpty()
-        && context.map().has(Feature.STOP_TURNS)
         && context.map().node(leaver) instanceof NodeInfo info
         && info.isUp()
         && context.view().leader() instanceof NodeId leader) {

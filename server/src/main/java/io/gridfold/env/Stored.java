@@ -11,13 +11,13 @@ import java.io.OutputStream;
 public final class Stored {
   public static final int FIRST_VERSION = 1;
 
-  /** The same encoding, as was version 2. Releases before 0.5.0, which have no chain, refuse it. */
-  public static final int CHAINED_VERSION = 3;
+  /**
+   * The same encoding, as were versions 2 to 4. It marks what a node reads before it acts: the
+   * ledger, the folder's identity and its notes. Releases before 0.6.0 stop on it.
+   */
+  public static final int NEWEST_VERSION = 5;
 
-  /** The same encoding, for the ledger's snapshots, whose tiles are packed. */
-  public static final int PACKED_VERSION = 4;
-
-  private static final VersionedCbor CBOR = new VersionedCbor(PACKED_VERSION);
+  private static final VersionedCbor CBOR = new VersionedCbor(NEWEST_VERSION);
 
   private Stored() {}
 

@@ -5,7 +5,6 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LedgerMessage.AskClock;
 import io.gridfold.ledger.LedgerMessage.TellClock;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.Voters;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -184,10 +183,7 @@ public final class ClusterClock implements RoundTime {
     return Math.abs(agreedMillis - ownMillis) > OFF_MILLIS ? agreedMillis : ownMillis;
   }
 
-  /**
-   * Voters tell each other the time that they have kept, unless one of 0.5.0 might take it for
-   * agreed.
-   */
+  /** Voters tell each other the time that they have kept. */
   public void onAsk(NodeId from, AskClock ask) {
     if (!started) {
       return;
@@ -195,10 +191,7 @@ public final class ClusterClock implements RoundTime {
     if (isVoter() && agreedOffset == null) {
       agree();
     }
-    Long kept =
-        voters().contains(from) && isVoter() && context.map().has(Feature.TIMED_ROUNDS)
-            ? Long.valueOf(kept())
-            : agreedOffset;
+    Long kept = voters().contains(from) && isVoter() ? Long.valueOf(kept()) : agreedOffset;
     context.send(
         from,
         new TellClock(

@@ -26,13 +26,6 @@ public final class Refusals {
         Reason.UNAVAILABLE, "this node cannot reach a majority of the ledger's members");
   }
 
-  /** For a request that needs a {@code Feature} which some node may lack. */
-  public static Refusal needsUpgrade(String what) {
-    return new Refusal(
-        Reason.UNAVAILABLE,
-        what + " needs every node to run this release; the status names those that do not");
-  }
-
   /** The given refusal, unless the node is cut off, which is then the truer cause. */
   public static Refusal unlessCutOff(Context context, Reason reason, String why) {
     return context.freshness().isInTouch() ? new Refusal(reason, why) : noMajority();

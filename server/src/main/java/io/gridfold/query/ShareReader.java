@@ -5,7 +5,6 @@ import io.gridfold.env.Backoff;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.peer.BulkCalls;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
@@ -48,7 +47,6 @@ final class ShareReader {
   private final Scan scan;
   private final Listener listener;
   private final SentRows sent = new SentRows();
-  private final boolean crowdsHavePasses;
 
   /** Those that have failed since the last page, as often as they have. */
   private final List<NodeId> failed = new ArrayList<>();
@@ -79,7 +77,6 @@ final class ShareReader {
     this.listener = listener;
     rest = List.of(share.clip());
     node = context.self();
-    crowdsHavePasses = context.map().has(Feature.BOUNDED_SECTIONS);
   }
 
   /** Takes the replica that has failed least, and among equals one that is least often busy. */
@@ -203,7 +200,7 @@ final class ShareReader {
       deliver(StoredRows.NONE);
       return;
     }
-    boolean crowd = crowdsHavePasses && HashPasses.isIn(rest.getFirst());
+    boolean crowd = HashPasses.isIn(rest.getFirst());
     context.loop().offload(context.env().heavy(), () -> decode(reply.rows(), crowd), Runnable::run);
   }
 

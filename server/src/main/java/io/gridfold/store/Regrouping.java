@@ -70,8 +70,7 @@ final class Regrouping {
 
   /** The same. This takes long, and so has turns apart. */
   boolean beginByPlace(OldHours.Period period, Box kept) {
-    return node.mayRegroup
-        && begin(period.sources(), period.times(), node.regroupingByPlace, SPARE_BYTES, kept);
+    return begin(period.sources(), period.times(), node.regroupingByPlace, SPARE_BYTES, kept);
   }
 
   private boolean begin(

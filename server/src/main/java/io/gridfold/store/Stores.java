@@ -67,11 +67,6 @@ public interface Stores {
    */
   int coldRanks();
 
-  /**
-   * Whether old hours may be regrouped, into segments that 0.3.1 cannot read. At first they may.
-   */
-  void allowRegrouping(boolean allowed);
-
   /** Whether a tile may begin a hot index that has room for few slabs. At first it may. */
   void allowSmallHotIndexes(boolean allowed);
 

@@ -2,8 +2,6 @@ package io.gridfold.tile;
 
 import io.gridfold.env.Message;
 import io.gridfold.env.Tuning;
-import io.gridfold.ledger.map.ClusterMap;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.peer.Reply;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -68,12 +66,7 @@ public sealed interface TileMessage extends Message {
     /** Too many reads wait for a core there. */
     OVERLOADED,
     /** Reading threw an unexpected exception. Another replica may fare better. */
-    FAILED;
-
-    /** How a replica says so, to any release that may be among its peers. */
-    public static Outcome failed(ClusterMap map) {
-      return map.has(Feature.FAILED_READS) ? FAILED : ABSENT;
-    }
+    FAILED
   }
 
   /** A share's outcome, and when it is done, its packed {@link Totals}. */

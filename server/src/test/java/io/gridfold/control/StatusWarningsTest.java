@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.FeatureLevel;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.tile.replica.Holdings;
 import java.util.List;
@@ -77,15 +77,16 @@ class StatusWarningsTest {
   void whatANodeCheckedBeforeItRestartedDoesNotCount() {
     NodeId node = NODES.getFirst();
     leader.uncheckedTiles = 1;
-    leader.beat(node, Feature.LEVEL, List.of(new Holdings.Load(7, 0, 0, 0, 0, true)), List.of());
+    leader.beat(
+        node, FeatureLevel.NEWEST, List.of(new Holdings.Load(7, 0, 0, 0, 0, true)), List.of());
     assertTrue(leader.heartbeats.hasChecked(node, 7));
 
     leader.commit(draft -> draft.nodes.add(FakeLeader.node(node, node.name(), "", 2)));
     leader.incarnation = 2;
-    leader.beat(node, Feature.LEVEL, null, List.of());
+    leader.beat(node, FeatureLevel.NEWEST, null, List.of());
     assertFalse(leader.heartbeats.hasChecked(node, 7));
     leader.uncheckedTiles = 0;
-    leader.beat(node, Feature.LEVEL, null, List.of());
+    leader.beat(node, FeatureLevel.NEWEST, null, List.of());
     assertTrue(leader.heartbeats.hasChecked(node, 7));
   }
 
@@ -96,7 +97,7 @@ class StatusWarningsTest {
   private void beat(long... digests) {
     for (int i = 0; i < digests.length; i++) {
       leader.tokensDigest = digests[i];
-      leader.beat(NODES.get(i), Feature.LEVEL, List.of(), List.of());
+      leader.beat(NODES.get(i), FeatureLevel.NEWEST, List.of(), List.of());
     }
   }
 

@@ -8,7 +8,7 @@ import io.gridfold.api.ClusterStatus;
 import io.gridfold.control.policy.ReplicaPolicy;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.map.ClusterMap;
-import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.FeatureLevel;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.NodeInfo.Health;
 import io.gridfold.ledger.map.Tile;
@@ -24,7 +24,7 @@ class ZonesTest {
 
   ZonesTest() {
     leader.commit(draft -> {
-      draft.featureLevel = Feature.LEVEL;
+      draft.featureLevel = FeatureLevel.NEWEST;
       for (NodeId id : ids("a1", "a2", "b1", "b2", "c1", "c2")) {
         draft.nodes.add(FakeLeader.node(id, id.name(), id.name().substring(0, 1)));
       }
@@ -81,7 +81,8 @@ class ZonesTest {
   /** Also requires that no change of a tile's holders hides its copies from the status. */
   private void runSpanning(int zones) {
     for (int step = 0; step < 60; step++) {
-      map.nodes().forEach(node -> leader.beat(node.id(), Feature.LEVEL, List.of(), List.of()));
+      map.nodes()
+          .forEach(node -> leader.beat(node.id(), FeatureLevel.NEWEST, List.of(), List.of()));
       leader.commit(new ReplicaPolicy(leader.context, leader.heartbeats, leader.absences)::plan);
       for (ClusterStatus.TileStatus tile : status().tiles()) {
         assertTrue(

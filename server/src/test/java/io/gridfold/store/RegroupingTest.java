@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.gridfold.cell.Run;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
@@ -199,21 +198,6 @@ class RegroupingTest {
       rig.verify();
       assertNoStrayFiles(rig);
     }
-  }
-
-  @Example
-  void nothingIsWrittenInTheNewFormatUntilThatIsAllowed() {
-    Rig rig = withOneHour(1);
-    rig.stores.allowRegrouping(false);
-    age(rig);
-    rig.settle();
-    assertTrue(
-        rig.store.durable().files().stream()
-            .noneMatch(file -> file.body() instanceof Run run && run.hasPeriod()));
-    rig.stores.allowRegrouping(true);
-    age(rig);
-    rig.settle();
-    assertEquals(1, rig.counters.get(DONE));
   }
 
   @Example

@@ -13,7 +13,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Voucher;
 import io.gridfold.identity.Contacts;
 import io.gridfold.ledger.map.ClusterMap;
-import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.FeatureLevel;
 import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.reading.Box;
@@ -61,7 +61,7 @@ class EarlierReleasesTrialTest {
     SimDisk.Image tried = tryElsewhere(untouched);
 
     long before = countAfterAStart(host).orElseThrow();
-    assertTrue(map.has(Feature.VOTERS_FOLDERS), "it is not upgraded");
+    assertTrue(map.header().featureLevel() == FeatureLevel.NEWEST, "it is not upgraded");
     for (int i = 0; i < 200; i++) {
       var rows = new RowsBuilder(0);
       rows.add("car", world.nowMillis(), 1, 1, i);
@@ -96,7 +96,7 @@ class EarlierReleasesTrialTest {
     start(other);
     world.runFor(10 * SECONDS);
     other.crash();
-    assertFalse(map.has(Feature.VOTERS_FOLDERS), "it is upgraded");
+    assertFalse(map.header().featureLevel() == FeatureLevel.NEWEST, "it is upgraded");
     assertTrue(voucher.read(Voucher.Part.REGISTRATION).length > 0, "it is not registered");
     return other.disk().snapshot();
   }

@@ -19,7 +19,7 @@ final class Expiry {
     } catch (GridfoldException failure) {
       if (failure.isTransient()) {
         Progress.say(
-            "the request is not confirmed; waiting until it has expired, as it does unless a node is older than 0.5.1. Then check whether it has run");
+            "the request is not confirmed; waiting until it has expired. Then check whether it has run");
         Thread.sleep(LIFE);
       }
       throw failure;

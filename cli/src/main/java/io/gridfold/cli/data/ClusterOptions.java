@@ -40,7 +40,8 @@ public final class ClusterOptions {
   }
 
   ClientBuilder builder() throws IOException {
-    ClientBuilder builder = Gridfold.at(urls == null ? List.of("http://127.0.0.1:8400") : urls);
+    ClientBuilder builder =
+        Gridfold.at(urls == null ? List.of("http://127.0.0.1:8400") : urls).refuseOlderNodes();
     try {
       String token =
           tokenFile == null ? System.getenv("GRIDFOLD_TOKEN") : Files.readString(tokenFile);

@@ -4,7 +4,6 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.map.Change;
 import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.Dataset;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.Gaps;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.RestoreNote;
@@ -73,8 +72,8 @@ public final class Draft {
   }
 
   public int addDataset(String name, long retentionMillis, long horizonMillis) {
-    long bornAt = map.has(Feature.RESTORES) ? cut : 0;
-    datasets.add(new Dataset(nextDataset, name, retentionMillis, horizonMillis, bornAt));
+
+    datasets.add(new Dataset(nextDataset, name, retentionMillis, horizonMillis, cut));
     return nextDataset++;
   }
 

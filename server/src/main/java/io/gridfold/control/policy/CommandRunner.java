@@ -16,7 +16,6 @@ import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.ledger.cut.Losses;
 import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.Dataset;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.NodeInfo.Drain;
 import io.gridfold.ledger.map.Quantities;
@@ -68,17 +67,20 @@ public final class CommandRunner implements Policy {
   public void plan(Draft draft) {
     // It gets an entry of its own, since other commands may change its tiles.
     var loss = new LossAcceptance(context, heartbeats);
+    commands.values().removeIf(command -> command.seenCut() < draft.commandCut);
+    if (commands
+        .values()
+        .removeIf(command ->
+            AdminCommands.obstacle(command, context.view()) != null || hasExpired(command))) {
+      // That voids it and all earlier ones, and gives a client who still waits a recent cut to
+      // name.
+      draft.commandCut = draft.cut;
+    }
     commands
         .values()
         .removeIf(command ->
-            command.seenCut() < draft.commandCut
-                || AdminCommands.obstacle(command, context.view()) != null
-                || (command.kind() == AdminCommand.Kind.ACCEPT_LOSS
-                    && (commands.size() > 1 || !loss.isCertain())));
-    if (commands.values().removeIf(this::hasExpired)) {
-      // That outdates it, and gives a client who still waits a recent cut to name.
-      draft.commandCut = draft.cut;
-    }
+            command.kind() == AdminCommand.Kind.ACCEPT_LOSS
+                && (commands.size() > 1 || !loss.isCertain()));
     expiring.clear();
     Clocks clocks = Clocks.read(context, heartbeats);
     // Its sender repeats it, by when a new leader will have heard the clocks.
@@ -143,8 +145,7 @@ public final class CommandRunner implements Policy {
 
   /** Its client may have given up, and must not lose the readings that were acknowledged since. */
   private boolean hasExpired(AdminCommand command) {
-    return context.map().has(Feature.EXPIRING_COMMANDS)
-        && AdminCommands.dropsReadings(command, context.map())
+    return AdminCommands.dropsReadings(command, context.map())
         && !recentCuts.has(command.seenCut())
         && (expiring.contains(command) || mayReachLaterWrites(command));
   }

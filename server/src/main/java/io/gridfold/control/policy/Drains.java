@@ -3,7 +3,6 @@ package io.gridfold.control.policy;
 import io.gridfold.control.placement.Draft;
 import io.gridfold.control.placement.Policy;
 import io.gridfold.ledger.map.ClusterMap;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.NodeInfo.Drain;
 import java.util.List;
@@ -31,7 +30,7 @@ public final class Drains implements Policy {
   @Override
   public void plan(Draft draft) {
     ClusterMap map = draft.map;
-    for (NodeInfo node : map.has(Feature.REVERSIBLE_DRAINS) ? map.nodes() : List.<NodeInfo>of()) {
+    for (NodeInfo node : map.nodes()) {
       if (node.drainPaused() && map.canSpare(node, NodeInfo::takesWork)) {
         LOG.info("the drain of node {} goes on", node.id());
         draft.nodes.add(node.with(Drain.ON));

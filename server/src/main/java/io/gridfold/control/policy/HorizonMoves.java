@@ -10,7 +10,6 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.map.Change;
 import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.Dataset;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.Shape;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
@@ -36,10 +35,7 @@ public record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft dra
    * to.
    */
   void command(Dataset dataset, long retentionMillis, Clocks clocks) {
-    boolean awaits =
-        retentionMillis > 0
-            && ClusterClock.isUnset(clocks.agreedMillis())
-            && draft.map.has(Feature.AWAITED_CLOCKS);
+    boolean awaits = retentionMillis > 0 && ClusterClock.isUnset(clocks.agreedMillis());
     set(dataset.awaitingClocks(awaits), retentionMillis, clocks);
   }
 
@@ -50,7 +46,7 @@ public record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft dra
             dataset.horizonMillis(),
             clocks.agreedHorizon(retentionMillis),
             highestHorizon(dataset, retentionMillis, clocks));
-    if (horizonMillis < dataset.horizonMillis() && draft.map.has(Feature.FALLING_HORIZONS)) {
+    if (horizonMillis < dataset.horizonMillis()) {
       lower(dataset, retentionMillis, horizonMillis);
     } else {
       raise(dataset, retentionMillis, Math.max(horizonMillis, dataset.horizonMillis()));

@@ -6,7 +6,6 @@ import io.gridfold.control.placement.Draft;
 import io.gridfold.control.placement.Placement;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.cut.Losses;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.Gaps;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.ledger.map.TileHold;
@@ -72,11 +71,9 @@ record LossAcceptance(Context context, LastHeartbeats heartbeats) {
             () -> placement.fill(List.of(), Placement.Measure.HEAT));
       }
     }
-    if (draft.map.has(Feature.RESTORES)) {
-      draft.map.datasets().stream()
-          .filter(dataset -> datasets.contains(dataset.id()))
-          .forEach(dataset -> draft.datasets.add(dataset.withLossAt(draft.cut)));
-    }
+    draft.map.datasets().stream()
+        .filter(dataset -> datasets.contains(dataset.id()))
+        .forEach(dataset -> draft.datasets.add(dataset.withLossAt(draft.cut)));
     // Some of their replicas may have taken over rows that are now lost.
     draft.map.plannedTiles().stream()
         .filter(tile -> datasets.contains(tile.shape().dataset()))
@@ -91,9 +88,7 @@ record LossAcceptance(Context context, LastHeartbeats heartbeats) {
             .toList();
     var accepted = new ArrayList<>(gaps.accepted());
     accepted.replaceAll(earlier -> earlier.without(begunAgain));
-    accepted.add(
-        new Gaps.Acceptance(
-            draft.cut, gaps.missing(), stalled, draft.map.has(Feature.ORDERED_ACCEPTANCES)));
+    accepted.add(new Gaps.Acceptance(draft.cut, gaps.missing(), stalled, true));
     draft.gaps = new Gaps(draft.cut, gaps.missing(), holds, accepted);
   }
 }

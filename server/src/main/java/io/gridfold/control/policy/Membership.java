@@ -9,7 +9,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.ledger.map.ClusterMap;
-import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.FeatureLevel;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.NodeInfo.Drain;
 import io.gridfold.ledger.map.NodeInfo.Health;
@@ -137,7 +137,6 @@ public final class Membership implements Policy {
   /** Only a running process's address is kept, since one in a copied map leads to the original. */
   private void noteLoneFounder(Draft draft) {
     if (draft.voters.founderAddress() == null
-        && draft.map.has(Feature.CALLED_FOUNDERS)
         && raftVoters.get().size() > 1
         && consensus.founders().size() == 1
         && draft.map.node(consensus.founders().getFirst()) instanceof NodeInfo founder
@@ -166,7 +165,7 @@ public final class Membership implements Policy {
 
   private void found(Draft draft) {
     draft.clusterId = context.env().random().nextLong() | 1;
-    draft.featureLevel = Feature.LEVEL;
+    draft.featureLevel = FeatureLevel.NEWEST;
     draft.voters = draft.voters.moved(raftVoters.get(), List.of(), draft.cut);
     addMissingVoters(draft);
   }

@@ -9,7 +9,6 @@ import io.gridfold.control.placement.Policy;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.map.ClusterMap;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.StreamInfo;
 import java.util.ArrayList;
@@ -97,14 +96,12 @@ public final class Prefixes implements Policy {
     }
     List<NodeId> two = best.subList(0, 2);
     Set<String> taken = zones(two, placement);
-    boolean skipsFull = context.map().has(Feature.STREAMS_IN_TWO_ZONES);
+
     NodeId third =
         placement.best(
             two,
             node ->
-                !node.isLeaving()
-                    && !taken.contains(node.zone())
-                    && !(skipsFull && heartbeats.isFull(node.id())),
+                !node.isLeaving() && !taken.contains(node.zone()) && !heartbeats.isFull(node.id()),
             Placement.Measure.STREAMS);
     return third == null ? best : NodeLists.with(two, third);
   }

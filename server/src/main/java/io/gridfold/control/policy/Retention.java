@@ -10,7 +10,6 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.map.Change;
 import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.Dataset;
-import io.gridfold.ledger.map.Feature;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -87,8 +86,7 @@ public final class Retention implements Policy {
               Math.max(dataset.horizonMillis(), clocks.lowestHorizon(retentionMillis)));
         } else if (aheadMillis <= Math.min(retentionMillis, stepMillis(dataset))) {
           follow(dataset, clocks, moves);
-        } else if (draft.map.has(Feature.FALLING_HORIZONS)
-            && !ClusterClock.isUnset(clocks.middleMillis())) {
+        } else if (!ClusterClock.isUnset(clocks.middleMillis())) {
           moves.set(dataset, retentionMillis, clocks);
         }
       }

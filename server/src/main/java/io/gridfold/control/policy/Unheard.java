@@ -2,7 +2,6 @@ package io.gridfold.control.policy;
 
 import io.gridfold.control.placement.Draft;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.NodeInfo;
 import java.util.Collection;
 import java.util.Map;
@@ -41,9 +40,7 @@ public final class Unheard {
       }
     }
     draft.removedNodes.forEach(this::remove);
-    if (!draft.map.has(Feature.UNHEARD_NODES)) {
-      wanted.clear();
-    }
+
     listed.addAll(wanted.keySet());
     listed.removeIf(node -> !wanted.getOrDefault(node, true));
     draft.voters = draft.voters.withUnheard(listed.stream().toList());

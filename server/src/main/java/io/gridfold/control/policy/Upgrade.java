@@ -1,32 +1,18 @@
 package io.gridfold.control.policy;
 
-import io.gridfold.api.ClusterStatus;
 import io.gridfold.control.health.Heartbeat;
 import io.gridfold.control.health.LastHeartbeats;
 import io.gridfold.control.placement.Draft;
 import io.gridfold.control.placement.Policy;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.map.ClusterMap;
-import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.FeatureLevel;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.TileHold;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Raises the ledger's feature level once the present start of every node has it. */
 public record Upgrade(LastHeartbeats heartbeats) implements Policy {
-  public static final String UNFINISHED = "The newest features stay off until ";
-
-  /** A leader of an earlier release knows of no higher level, so it does not warn of that. */
-  public static ClusterStatus warnedOf(
-      ClusterStatus status, ClusterMap map, @Nullable NodeId leader) {
-    if (map.header().featureLevel() >= Feature.LEVEL
-        || status.warnings().stream().anyMatch(warning -> warning.startsWith(UNFINISHED))) {
-      return status;
-    }
-    return status.withWarning(
-        UNFINISHED + "node " + leader + ", and perhaps others, are upgraded.");
-  }
 
   /** The nodes that keep the cluster from a level. A silent one may run any release. */
   public static List<NodeId> below(int level, ClusterMap map, LastHeartbeats heartbeats) {
@@ -48,8 +34,8 @@ public record Upgrade(LastHeartbeats heartbeats) implements Policy {
 
   @Override
   public void plan(Draft draft) {
-    if (below(Feature.LEVEL, draft.map, heartbeats).isEmpty()) {
-      draft.featureLevel = Feature.LEVEL;
+    if (below(FeatureLevel.NEWEST, draft.map, heartbeats).isEmpty()) {
+      draft.featureLevel = FeatureLevel.NEWEST;
     }
   }
 }

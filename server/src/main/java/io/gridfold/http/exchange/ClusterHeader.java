@@ -9,11 +9,16 @@ import io.netty.util.AsciiString;
 
 /** The header by which a node says which cluster it is in, and a client which one it means. */
 record ClusterHeader(Service service) {
-  private static final AsciiString NAME = AsciiString.cached("gridfold-cluster");
+  static final AsciiString NAME = AsciiString.cached("gridfold-cluster");
+
+  /** Commands refuse a member that does not give it. */
+  private static final AsciiString PROTOCOL = AsciiString.cached("gridfold-protocol");
+
+  private static final AsciiString PROTOCOL_VERSION = AsciiString.cached("2");
 
   void addTo(HttpHeaders reply) {
     if (service.clusterId() instanceof String id) {
-      reply.set(NAME, id);
+      reply.set(NAME, id).set(PROTOCOL, PROTOCOL_VERSION);
       AdminCutHeader.addTo(reply, service);
     }
   }

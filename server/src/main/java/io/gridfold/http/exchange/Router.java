@@ -78,6 +78,7 @@ public final class Router {
     Route route = choose(routes, exchange);
     exchange.right = route.right();
     exchange.permit.open(route, authenticator);
+    OlderCommands.refuse(request.headers(), route);
     Parameters parameters = Parameters.of(path.name, uri, route.parameters());
     if (!exchange.permit.admit(parameters)) {
       return;

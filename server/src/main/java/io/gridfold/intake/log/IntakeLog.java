@@ -10,7 +10,6 @@ import io.gridfold.intake.log.LogFile.Place;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.cut.Chain;
 import io.gridfold.ledger.map.ChunkKey;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.StreamInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -382,13 +381,13 @@ public final class IntakeLog {
     long number = nextFile++;
     String spare = current == null || spent ? spares.take() : null;
     Chain.Link origin = context.view().chain().end();
-    boolean atBothEnds = context.map().has(Feature.BUFFER_ORIGINS);
+
     long startedAtNanos = context.nowNanos();
     context
         .loop()
         .offload(
             context.env().io(),
-            () -> writeBatch(current, spent, number, spare, origin, atBothEnds, batch),
+            () -> writeBatch(current, spent, number, spare, origin, batch),
             written -> {
               syncTimer.accept(context.nowNanos() - startedAtNanos);
               writing = false;
@@ -420,7 +419,6 @@ public final class IntakeLog {
       long number,
       @Nullable String spare,
       Chain.Link origin,
-      boolean atBothEnds,
       Map<ChunkKey, Chunk> batch) {
     LogFile target = current;
     if (target != null && spent) {
@@ -430,9 +428,7 @@ public final class IntakeLog {
     try {
       target = target != null ? target : new LogFile(disk, number, spare);
       target.endWith(origin);
-      if (atBothEnds) {
-        target.beginWith(origin);
-      }
+      target.beginWith(origin);
       return new Written(target, target.append(batch));
     } catch (DiskFullException | DamagedFileException _) {
       if (target != null) {

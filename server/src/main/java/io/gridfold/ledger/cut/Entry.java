@@ -33,6 +33,6 @@ public record Entry(
 
   /** The bytes that the ledger stores and passes on. */
   public byte[] encode() {
-    return Stored.encode(this, Stored.CHAINED_VERSION);
+    return Stored.encode(this, Stored.NEWEST_VERSION);
   }
 }

@@ -26,7 +26,7 @@ public final class LedgerState {
       @JsonProperty("upgrade") @JsonInclude(JsonInclude.Include.NON_NULL)
           @Nullable ChainBase upgrade) {
     public byte[] encode() {
-      return Stored.encode(this, Stored.PACKED_VERSION);
+      return Stored.encode(this, Stored.NEWEST_VERSION);
     }
   }
 

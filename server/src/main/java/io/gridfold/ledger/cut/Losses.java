@@ -4,7 +4,6 @@ import io.gridfold.api.LostReadings;
 import io.gridfold.api.Refusal;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.map.ChunkRun;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.Gaps;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.Tile;
@@ -32,9 +31,8 @@ public record Losses(LedgerView view) {
 
   /** Whether a tile that has no copy would go on with writes that the buffer still has. */
   public boolean keepsBufferedWrites(Tile tile) {
-    return view.map().has(Feature.ORDERED_ACCEPTANCES)
-        && view.cuts().lastTouch(tile.id())
-            > Math.max(tile.bornAt(), view.map().header().trimOf(tile.id()));
+    return view.cuts().lastTouch(tile.id())
+        > Math.max(tile.bornAt(), view.map().header().trimOf(tile.id()));
   }
 
   /** The nodes that are not up, and hold those tiles or may have a missing chunk. */

@@ -33,7 +33,7 @@ public record Change(
    * @param catalogCut the last cut that changed a dataset
    * @param commandCut the last cut that ran an admin command
    * @param pressure why writes are refused; empty if they are not
-   * @param featureLevel what every node understands; see {@link Feature}
+   * @param featureLevel what every node understands; see {@link FeatureLevel}
    */
   public record Header(
       @JsonProperty("clusterId") long clusterId,

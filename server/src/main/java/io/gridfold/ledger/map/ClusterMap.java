@@ -44,11 +44,6 @@ public final class ClusterMap {
     return header.gaps();
   }
 
-  /** Whether every node understands the feature, so that it may be used. This never goes back. */
-  public boolean has(Feature feature) {
-    return header.featureLevel() >= feature.level;
-  }
-
   /** The cut of the last change. */
   public long changedAt() {
     return changedAt;
@@ -250,7 +245,7 @@ public final class ClusterMap {
   }
 
   public void apply(Change change) {
-    Feature.checkKnown(change.header().featureLevel());
+    FeatureLevel.checkKnown(change.header().featureLevel());
     if (!change.nodes().isEmpty()
         || !change.removedNodes().isEmpty()
         || !change.streams().isEmpty()

@@ -6,7 +6,6 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Pacer;
-import io.gridfold.env.Stored;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.log.Ballast;
 import io.gridfold.ledger.Context;
@@ -118,7 +117,7 @@ public final class FolderKeeper {
         () -> identity.write(disk),
         hadRoom -> {
           if (hadRoom) {
-            written = Stored.encode(identity);
+            written = identity.encode();
             writtenCatalogCut = header.catalogCut();
           }
         });

@@ -101,13 +101,13 @@ public enum FolderPart {
 
   /** Says whether there was room. */
   boolean writeNote(Disk disk, Note note) {
-    return CheckedFile.write(disk, notePath, Stored.encode(note, Stored.CHAINED_VERSION));
+    return CheckedFile.write(disk, notePath, Stored.encode(note, Stored.NEWEST_VERSION));
   }
 
   /** Says whether there was room. */
   boolean writeRecentNote(Disk disk, Note note) {
     return CheckedFile.writeUnsynced(
-        disk, recentNotePath, Stored.encode(note, Stored.CHAINED_VERSION));
+        disk, recentNotePath, Stored.encode(note, Stored.NEWEST_VERSION));
   }
 
   /** Throws {@link DamagedFileException} unless the stamp and a sound note are there. */

@@ -71,6 +71,10 @@ public record Identity(
 
   /** Says whether there was room. Blocks on the disk. */
   public boolean write(Disk disk) {
-    return CheckedFile.write(disk, PATH, Stored.encode(this));
+    return CheckedFile.write(disk, PATH, encode());
+  }
+
+  byte[] encode() {
+    return Stored.encode(this, Stored.NEWEST_VERSION);
   }
 }

@@ -4,7 +4,6 @@ import io.gridfold.env.DamageReports;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.node.folder.FolderPart.Note;
 import java.util.EnumMap;
 import java.util.List;
@@ -54,7 +53,7 @@ public final class StampKeeper {
             stamp,
             context.view().chain(),
             context.map().header().nextIds().stream(),
-            listIsWhole && context.map().has(Feature.BUFFER_ORIGINS) ? unnamedFiles : null);
+            listIsWhole ? unnamedFiles : null);
     context
         .loop()
         .offload(

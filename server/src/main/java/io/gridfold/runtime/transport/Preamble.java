@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class Preamble extends ByteToMessageDecoder {
   private static final int MAGIC = 0x47464c44;
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
   private static final int BYTES = 7;
 
   private final PeerNetwork network;
@@ -56,8 +56,8 @@ final class Preamble extends ByteToMessageDecoder {
     int version = in.readUnsignedByte();
     if (version != VERSION) {
       throw new IllegalStateException(
-          "it speaks version %d, not %d; stop all nodes for this upgrade"
-              .formatted(version, VERSION));
+          "it runs %s release, with version %d of the protocol and not %d; stop all nodes, upgrade them, and then start them"
+              .formatted(version < VERSION ? "an earlier" : "a later", version, VERSION));
     }
     if (in.readBoolean() == (network.settings().tls() == null)) {
       throw new IllegalStateException("only one of the two nodes has --security");

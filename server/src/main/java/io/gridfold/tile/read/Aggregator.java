@@ -52,9 +52,6 @@ public final class Aggregator {
   /** The unfinished jobs, by read. Ids are random enough that nodes do not share them. */
   private final Map<Long, List<Job>> jobs = new ConcurrentHashMap<>();
 
-  /** Set with each read, since only the main loop may look at the map. */
-  private volatile Outcome failed = Outcome.ABSENT;
-
   Aggregator(Context context, IntSupplier coldRanks) {
     this.coldRanks = coldRanks;
     this.context = context;
@@ -98,7 +95,7 @@ public final class Aggregator {
   }
 
   void start(NodeId from, Read read, List<Pinned> shares, long deadlineNanos) {
-    failed = Outcome.failed(context.map());
+
     new Job(from, read, shares, read.large(), deadlineNanos).start();
   }
 
@@ -142,7 +139,7 @@ public final class Aggregator {
       throw abandoned;
     } catch (RuntimeException failure) {
       context.loop().onReadFailed(failure);
-      return Result.of(pinned.share(), failed);
+      return Result.of(pinned.share(), Outcome.FAILED);
     }
     long nanos = context.nowNanos() - startedAtNanos;
     pinned.queryNanos().addAndGet(context.loop().cpuNanos() - cpuNanos);

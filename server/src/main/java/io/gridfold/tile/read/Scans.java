@@ -7,7 +7,6 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.store.Scannable;
 import io.gridfold.store.SpilledVersion;
@@ -74,11 +73,10 @@ public final class Scans {
     long lastCall;
     ScanPage page = ScanPage.lost(0, Outcome.ABSENT);
 
-    Paging(Scannable version, ScanStart start, boolean mayProbe) {
+    Paging(Scannable version, ScanStart start) {
       this.version = version;
       mayBeginAgain = !start.scan().mayRepeat();
-      cursor =
-          new SectionCursor(version, start.scan(), start.boxes(), start.sectionRows(), mayProbe);
+      cursor = new SectionCursor(version, start.scan(), start.boxes(), start.sectionRows());
     }
   }
 
@@ -161,12 +159,12 @@ public final class Scans {
       paging.lastCall = ask.call();
       paging.reading = true;
       held.askedAtNanos = context.nowNanos();
-      Outcome failed = Outcome.failed(context.map());
+
       context
           .loop()
           .offload(
               context.env().heavy(),
-              () -> read(held.pin, paging, failed),
+              () -> read(held.pin, paging),
               page -> {
                 paging.reading = false;
                 paging.page = page;
@@ -189,7 +187,7 @@ public final class Scans {
       }
       countCursor(held, true);
       held.lastCursor = ask.cursor();
-      held.paging = new Paging(version, start, context.map().has(Feature.BOUNDED_SECTIONS));
+      held.paging = new Paging(version, start);
     }
     return outcome;
   }
@@ -272,7 +270,7 @@ public final class Scans {
     }
   }
 
-  private ScanPage read(ScanPins.Pin pin, Paging paging, Outcome failed) {
+  private ScanPage read(ScanPins.Pin pin, Paging paging) {
     var page = new AtomicReference<>(ScanPage.lost(0, Outcome.ABSENT));
     try {
       Turn.runUntil(
@@ -293,7 +291,7 @@ public final class Scans {
           });
     } catch (RuntimeException failure) {
       context.loop().onReadFailed(failure);
-      return ScanPage.lost(0, failed);
+      return ScanPage.lost(0, Outcome.FAILED);
     }
     return Objects.requireNonNull(page.get());
   }

@@ -47,13 +47,12 @@ final class SectionCursor {
   private @Nullable Probe probe;
   private TileVersion.@Nullable Cursor section;
 
-  /** It {@code mayProbe} only if all replicas do, since they must find the same sections. */
-  SectionCursor(Scannable version, Scan scan, List<Box> boxes, long sectionRows, boolean mayProbe) {
+  SectionCursor(Scannable version, Scan scan, List<Box> boxes, long sectionRows) {
     this.version = version;
     this.scan = scan;
     this.sectionRows = sectionRows;
     rest = new ArrayDeque<>(boxes);
-    probes = mayProbe && scan.sensor() != null;
+    probes = scan.sensor() != null;
     mostGiven = Math.max(sectionRows / SENSORS_ROWS_ONE_IN, FEW_ROWS);
   }
 

@@ -8,7 +8,6 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.cut.ChunkRef;
 import io.gridfold.ledger.cut.CutLog;
 import io.gridfold.ledger.map.Change;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.Gaps;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.ledger.map.TileHold;
@@ -509,7 +508,7 @@ public final class Tiles {
   }
 
   private void configureStores() {
-    stores.allowRegrouping(context.map().has(Feature.REGROUPED_HOURS));
+
     // It would hold little of a window, and running and compiling it starves a cold cluster.
     stores.allowSmallHotIndexes(!context.hasManySmallNodes());
   }

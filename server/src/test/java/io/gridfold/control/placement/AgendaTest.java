@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.control.FakeLeader;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.map.ClusterMap;
-import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.FeatureLevel;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
@@ -59,7 +59,7 @@ class AgendaTest {
       draft.nodes.add(
           map.node(nodes.getLast()).with(1, NodeInfo.Health.GIVEN_UP, NodeInfo.Drain.NONE));
     });
-    leader.beat(nodes.getFirst(), Feature.LEVEL, List.of(), List.of(3_200));
+    leader.beat(nodes.getFirst(), FeatureLevel.NEWEST, List.of(), List.of(3_200));
     for (int turn = 0; turn < 4; turn++) {
       assertTrue(turn().containsAll(List.of(1_500, 2_500, 3_200)));
     }

@@ -10,7 +10,7 @@ import io.gridfold.control.placement.Draft;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.OutdatedReleaseException;
 import io.gridfold.ledger.map.ClusterMap;
-import io.gridfold.ledger.map.Feature;
+import io.gridfold.ledger.map.FeatureLevel;
 import io.gridfold.ledger.map.Gaps;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.TileHold;
@@ -34,10 +34,10 @@ class UpgradeTest {
 
   @Test
   void theLevelRisesOnlyWhenEveryNodeHasIt() {
-    assertFalse(risesAfter(A, Feature.LEVEL));
+    assertFalse(risesAfter(A, FeatureLevel.NEWEST));
     assertFalse(risesAfter(B, 0));
-    assertEquals(List.of(B), Upgrade.below(Feature.LEVEL, map, leader.heartbeats));
-    assertTrue(risesAfter(B, Feature.LEVEL));
+    assertEquals(List.of(B), Upgrade.below(FeatureLevel.NEWEST, map, leader.heartbeats));
+    assertTrue(risesAfter(B, FeatureLevel.NEWEST));
     assertTrue(risesAfter(B, 0));
   }
 
@@ -46,28 +46,28 @@ class UpgradeTest {
   void aGivenUpNodeHoldsItBackUnlessItIsDrainedOrReadingsAreLost(boolean drained) {
     leader.commit(draft ->
         draft.nodes.add(map.node(B).with(1, NodeInfo.Health.GIVEN_UP, NodeInfo.Drain.NONE)));
-    assertFalse(risesAfter(A, Feature.LEVEL));
+    assertFalse(risesAfter(A, FeatureLevel.NEWEST));
     var gone = new TileHold(1, 0, TileHold.Cause.GONE, 0, 0);
     leader.commit(
         drained
             ? draft -> draft.nodes.add(map.node(B).with(NodeInfo.Drain.ON))
             : draft -> draft.gaps = new Gaps(draft.cut, List.of(), List.of(gone), List.of()));
-    assertTrue(risesAfter(A, Feature.LEVEL));
+    assertTrue(risesAfter(A, FeatureLevel.NEWEST));
   }
 
   @Test
   void whatAnEarlierStartSaidDoesNotCount() {
-    assertFalse(risesAfter(A, Feature.LEVEL));
+    assertFalse(risesAfter(A, FeatureLevel.NEWEST));
     leader.commit(
         draft -> draft.nodes.add(map.node(A).with(2, NodeInfo.Health.UP, NodeInfo.Drain.NONE)));
-    assertFalse(risesAfter(B, Feature.LEVEL));
+    assertFalse(risesAfter(B, FeatureLevel.NEWEST));
   }
 
   @Test
   void everyEntryHasAVersionThatEarlierReleasesRefuse() {
     var draft = new Draft(map, 2);
     draft.trim = 1;
-    assertEquals(3, leader.context.nextEntry(List.of(), draft.build()).encode()[0]);
+    assertEquals(5, leader.context.nextEntry(List.of(), draft.build()).encode()[0]);
   }
 
   @Test
@@ -75,13 +75,13 @@ class UpgradeTest {
     var stop =
         assertThrows(
             OutdatedReleaseException.class,
-            () -> leader.commit(draft -> draft.featureLevel = Feature.LEVEL + 1));
+            () -> leader.commit(draft -> draft.featureLevel = FeatureLevel.NEWEST + 1));
     assertTrue(stop.getMessage().endsWith("upgrade this node"), stop.getMessage());
   }
 
   private boolean risesAfter(NodeId node, int level) {
     leader.beat(node, level, List.of(), List.of());
     leader.commit(new Upgrade(leader.heartbeats)::plan);
-    return map.has(Feature.REVERSIBLE_DRAINS);
+    return map.header().featureLevel() == FeatureLevel.NEWEST;
   }
 }

@@ -5,7 +5,6 @@ import static io.gridfold.env.Tuning.MILLIS;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.cut.LedgerView;
 import io.gridfold.ledger.map.Dataset;
-import io.gridfold.ledger.map.Feature;
 import io.gridfold.ledger.map.Voters;
 import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Horizons;
@@ -34,11 +33,9 @@ public final class HorizonAudit implements Member.Watcher {
   /**
    * A dataset's last record.
    *
-   * @param mayBeAhead it was set while the cluster could not lower a horizon yet
    * @param wasAhead its horizon was ahead of what the true time allowed
    */
-  private record Known(
-      Dataset dataset, long plannedAfterNanos, boolean mayBeAhead, boolean wasAhead) {}
+  private record Known(Dataset dataset, long plannedAfterNanos, boolean wasAhead) {}
 
   private final World world;
   private final History history;
@@ -100,9 +97,9 @@ public final class HorizonAudit implements Member.Watcher {
     if (before != null && before.dataset.equals(now)) {
       return null;
     }
-    boolean mayBeAhead = !view.map().has(Feature.FALLING_HORIZONS);
+
     boolean isAhead = now.horizonMillis() > Math.max(0, world.nowMillis() - now.retentionMillis());
-    known.put(now.name(), new Known(now, seenAtNanos, mayBeAhead, isAhead));
+    known.put(now.name(), new Known(now, seenAtNanos, isAhead));
     if (before == null) {
       return now.horizonMillis() == 0 ? null : "began with a horizon";
     }
@@ -111,7 +108,7 @@ public final class HorizonAudit implements Member.Watcher {
         now.retentionMillis() == 0
             ? 0
             : Math.max(0, world.latestClockMillis() - now.retentionMillis());
-    if (now.horizonMillis() > allowedMillis && (risenMillis > 0 || !mayBeAhead)) {
+    if (now.horizonMillis() > allowedMillis) {
       return "has a horizon that its retention does not allow";
     }
     if (risenMillis > 0 && isAhead && !hasWrongMajority) {
@@ -119,7 +116,6 @@ public final class HorizonAudit implements Member.Watcher {
     }
     if (risenMillis < 0
         && !isLonger(now, before.dataset)
-        && !before.mayBeAhead
         && !before.wasAhead
         && !hasWrongMajority) {
       return "fell for no reason from " + before.dataset;
