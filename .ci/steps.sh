@@ -26,7 +26,7 @@ step() {
       grep -E '^\[[A-Z]+\] Tests run:.*Skipped: [0-9]+$' "$logs/$name.log" || true
     else
       echo "$name FAILED after $((SECONDS - began)) s. This ends $logs/$name.log:"
-      tail -n 150 "$logs/$name.log"
+      tail -n 80 "$logs/$name.log"
       exit 1
     fi
   ) &

@@ -30,6 +30,8 @@
         <configuration>
           <!-- Simulated time does not depend on how busy the machine is. -->
           <forkCount>0.4C</forkCount>
+          <!-- The collector would otherwise trade tens of gigabytes for a little time. -->
+          <argLine>${vector.module} --enable-native-access=ALL-UNNAMED -XX:GCTimeRatio=3</argLine>
           <systemPropertyVariables>
             <slf4j.provider>io.gridfold.sim.world.TraceLogs</slf4j.provider>
           </systemPropertyVariables>

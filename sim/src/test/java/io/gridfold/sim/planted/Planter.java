@@ -13,17 +13,19 @@ import java.util.concurrent.Future;
 final class Planter {
   private final Path scratch;
   private final boolean onlyCompile;
+  private final boolean quick;
 
-  private Planter(Path scratch, boolean onlyCompile) {
+  private Planter(Path scratch, boolean onlyCompile, boolean quick) {
+    this.quick = quick;
     this.scratch = scratch;
     this.onlyCompile = onlyCompile;
   }
 
-  /** Takes a scratch folder, perhaps {@code --compile}, and patterns for the bugs' names. */
+  /** Takes a scratch folder, perhaps {@code --compile} or {@code --quick}, and patterns for the bugs' names. */
   static void main(String[] arguments) throws Exception {
     var wanted = new ArrayList<>(List.of(arguments));
     var planter =
-        new Planter(Path.of(wanted.removeFirst()).toAbsolutePath(), wanted.remove("--compile"));
+        new Planter(Path.of(wanted.removeFirst()).toAbsolutePath(), wanted.remove("--compile"), wanted.remove("--quick"));
     var bugs = new ArrayList<PlantedBug>();
     try (var files = Files.newDirectoryStream(Path.of("sim/planted-bugs"), "*.txt")) {
       for (Path file : files) {
@@ -56,7 +58,10 @@ final class Planter {
         return true;
       }
       for (String tests : bug.tests()) {
-        Optional<String> failure = new Trial(folder, number).firstFailure(tests);
+        if (quick && !isInQuickCheck(tests)) {
+          continue;
+        }
+        Optional<String> failure = new Trial(folder, number, quick).firstFailure(tests);
         if (failure.isPresent()) {
           System.out.println("caught  " + bug.name() + " by " + failure.get());
           return true;
@@ -67,5 +72,11 @@ final class Planter {
       System.out.println("BROKEN  " + bug.name() + ": " + stale.getMessage());
     }
     return false;
+  }
+
+  private static boolean isInQuickCheck(String tests) throws IOException {
+    return tests.endsWith("IT")
+        ? Files.readString(Path.of(".ci/quick")).contains(tests)
+        : !Files.readAllLines(Path.of(".ci/slow-tests.txt")).contains(tests);
   }
 }

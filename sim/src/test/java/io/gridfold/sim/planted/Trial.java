@@ -19,7 +19,7 @@ import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 
 /** Runs tests in a JVM of their own, against a server with one planted bug's classes. */
-record Trial(Path folder, int number) {
+record Trial(Path folder, int number, boolean quick) {
   static final int CORES = 2;
   private static final int PATIENCE_MINUTES = 20;
   private static final Pattern FAILURE =
@@ -39,6 +39,7 @@ record Trial(Path folder, int number) {
                 "--enable-native-access=ALL-UNNAMED",
                 "-Dslf4j.provider=" + TraceLogs.class.getName(),
                 "-Djqwik.database=",
+                "-Dgridfold.seeds=" + (quick ? 200 : 1_000),
                 "-Dgridfold.fork=" + number,
                 "-Dgridfold.launcher=" + (tests.endsWith("IT") ? release() : ""),
                 "-cp",
