@@ -223,11 +223,10 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
         <configuration>
           <argLine>${vector.module} --enable-native-access=ALL-UNNAMED</argLine>
-          <!-- A test starts a cluster, so there is one at a time for each eight cores. -->
-          <forkCount>0.125C</forkCount>
+          <!-- A test starts a cluster, so there is one at a time for each five cores. -->
+          <forkCount>0.2C</forkCount>
           <systemPropertyVariables>
             <gridfold.fork>0${surefire.forkNumber}</gridfold.fork>
             <gridfold.launcher>${project.parent.basedir}/bin/gridfold</gridfold.launcher>

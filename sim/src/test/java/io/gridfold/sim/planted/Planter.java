@@ -21,11 +21,17 @@ final class Planter {
     this.onlyCompile = onlyCompile;
   }
 
-  /** Takes a scratch folder, perhaps {@code --compile} or {@code --quick}, and patterns for the bugs' names. */
+  /**
+   * Takes a scratch folder, perhaps {@code --compile} or {@code --quick}, and patterns for the
+   * bugs' names.
+   */
   static void main(String[] arguments) throws Exception {
     var wanted = new ArrayList<>(List.of(arguments));
     var planter =
-        new Planter(Path.of(wanted.removeFirst()).toAbsolutePath(), wanted.remove("--compile"), wanted.remove("--quick"));
+        new Planter(
+            Path.of(wanted.removeFirst()).toAbsolutePath(),
+            wanted.remove("--compile"),
+            wanted.remove("--quick"));
     var bugs = new ArrayList<PlantedBug>();
     try (var files = Files.newDirectoryStream(Path.of("sim/planted-bugs"), "*.txt")) {
       for (Path file : files) {
