@@ -15,6 +15,6 @@ It asks only for places, since other options or another clock may have given the
 That costs up to 100 small queries, once. A group whose last readings were all lost, or lay outside its token's area, needs another `--group` too.
 `norIfTheNewOneHasOtherReadings` was seen to fail without it, and `anOlderGroupGoesOnIfItsReadingsAreThereOrHaveExpired` guards sound groups.
 
-**Still open.** Nothing shows the difference if the token may not read, Kafka has deleted those records, [no partition ends in a reading](older-latest-group-is-refused.md), or the new dataset has readings at their places. Refusing then would stop sound groups. `norIfKafkaHasDeletedTheirRecords` is expected to fail.
+**Open until 0.6.0,** which [refuses such offsets](../offsets-name-their-dataset.md). Nothing shows the difference if the token may not read, Kafka has deleted those records, [no partition ends in a reading](older-latest-group-is-refused.md), or the new dataset has readings at their places. Refusing then would stop sound groups. `norIfKafkaHasDeletedTheirRecords` is expected to fail.
 
 **Test.** `KafkaDatasetsIT.olderOffsetsDoNotOutliveTheirDataset`, seen to fail without the fix.

@@ -4,12 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -27,12 +25,7 @@ record FirstStart(String setting) {
     }
   }
 
-  /**
-   * The predecessor's offsets may be another cluster's, so a group that starts at the oldest record
-   * ignores them. One that is set to start later must not skip what came since that group stopped.
-   *
-   * @param ids all partitions of such topics
-   */
+  /** Takes all partitions of such topics, with the ids of those. */
   Map<TopicPartition, Position> choose(Logs logs, Group group, Map<TopicPartition, String> ids)
       throws IOException {
     Brokers brokers = logs.brokers();
@@ -44,21 +37,8 @@ record FirstStart(String setting) {
     if (starts.isEmpty() || setting.equals("earliest")) {
       return starts;
     }
-    Map<TopicPartition, OffsetAndMetadata> inherited =
-        group.predecessor().map(brokers::committed).orElse(Map.of());
-    var fresh = new HashSet<>(ids.keySet());
-    inherited.forEach((partition, offset) -> {
-      fresh.removeIf(other -> other.topic().equals(partition.topic()));
-      starts.computeIfPresent(
-          partition,
-          (_, oldest) -> {
-            Position left = Group.position(offset);
-            return left.isIn(oldest.topicId())
-                ? oldest.at(new LogOffset(left.offset(), left.epoch()))
-                : oldest;
-          });
-    });
-    if (setting.equals("none") && !fresh.isEmpty()) {
+    Set<TopicPartition> fresh = ids.keySet();
+    if (setting.equals("none")) {
       throw new IOException(
           "group %s has no offsets for %s, and %s is none".formatted(group.name(), fresh, KEY));
     }

@@ -43,7 +43,8 @@ final class GroupOffsets {
   private final Group group;
   private final OffsetNotes notes;
   private final Target target;
-  private final Set<TopicPartition> unmarked = new HashSet<>();
+  private final boolean adopts;
+  private final Map<TopicPartition, Position> unnamed = new HashMap<>();
   private final Map<TopicPartition, Position> firstStarts = new HashMap<>();
   private final Map<TopicPartition, String> lastIds = new HashMap<>();
   private Map<TopicPartition, String> ids = Map.of();
@@ -54,7 +55,9 @@ final class GroupOffsets {
   /** An answer that is on its way may be older than these commits. */
   private final Set<TopicPartition> committedSinceAsked = new HashSet<>();
 
-  GroupOffsets(Brokers brokers, Group group, OffsetNotes notes, Target target) {
+  /** Unless it adopts them, it refuses offsets that name no dataset. */
+  GroupOffsets(Brokers brokers, Group group, OffsetNotes notes, Target target, boolean adopts) {
+    this.adopts = adopts;
     this.target = target;
     this.brokers = brokers;
     this.group = group;
@@ -110,18 +113,26 @@ final class GroupOffsets {
     return committed;
   }
 
-  /** Whether committing its offset again would add the dataset's id. */
-  boolean lacksDatasetId(TopicPartition partition) {
-    return unmarked.contains(partition) && target.declaration().id() != null;
-  }
-
   /** Whether the group has ever got past a record. */
   boolean hasRead() {
     return hasRead;
   }
 
-  boolean awaitsFirstStart() {
-    return !firstStarts.isEmpty();
+  /** Whether first starts or adopted offsets must be committed before any record is read. */
+  boolean awaitsFirstCommit() {
+    return !firstStarts.isEmpty() || !unnamed.isEmpty();
+  }
+
+  /**
+   * Marks the adopted offsets of all partitions, whoever reads them, since an idle one would keep
+   * its old mark. Another member may be further on by now, which merely repeats some records.
+   */
+  void commitAdopted(Consumer<?, ?> consumer) {
+    if (!unnamed.isEmpty() && commit(consumer, unnamed)) {
+      Progress.say("adopted the offsets of " + unnamed.keySet());
+      committed.putAll(unnamed);
+      unnamed.clear();
+    }
   }
 
   /**
@@ -132,7 +143,7 @@ final class GroupOffsets {
     firstStarts
         .keySet()
         .removeIf(partition -> notes.knows(partition.topic()) || !ids.containsKey(partition));
-    if (awaitsFirstStart() && commit(consumer, firstStarts)) {
+    if (!firstStarts.isEmpty() && commit(consumer, firstStarts)) {
       firstStarts.forEach((partition, start) -> {
         if (start.offset() > 0) {
           Progress.say(
@@ -168,19 +179,22 @@ final class GroupOffsets {
     ids = answer.ids;
     Map<TopicPartition, OffsetAndMetadata> found = answer.found;
     group.requireOwn(found.values(), target);
-    unmarked.clear();
+    unnamed.clear();
     committed = new HashMap<>();
     found.forEach((partition, offset) -> {
       Position position = position(partition, offset);
       committed.put(partition, position);
-      if (Group.datasetId(offset) == null) {
-        unmarked.add(partition);
-      }
       String id = position.topicId().isEmpty() ? ids.get(partition) : position.topicId();
       if (id != null && !committedSinceAsked.contains(partition)) {
         note(partition, position.in(id));
       }
+      if (id != null && ids.containsKey(partition) && Group.namesNoDataset(offset)) {
+        unnamed.put(partition, position.in(id));
+      }
     });
+    if (!adopts && !unnamed.isEmpty()) {
+      throw group.unnamed(unnamed.keySet());
+    }
     notes.forgetAllBut(ids.keySet());
     lastIds.putAll(ids);
   }

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -50,6 +49,11 @@ final class KafkaCommand implements Callable<Integer> {
       names = "--group",
       description = "The consumer group. Default: gridfold-DATASET-CLUSTER_ID.")
   private @Nullable String group;
+
+  @Option(
+      names = "--adopt-offsets",
+      description = "Go on from offsets that name no dataset: those set by hand, or before 0.5.1.")
+  private boolean adoptOffsets;
 
   @Option(
       names = "--properties",
@@ -93,7 +97,13 @@ final class KafkaCommand implements Callable<Integer> {
     try (var uploader = Uploader.connect(cluster, Uploader.IN_FLIGHT, forever);
         var writer = new RecordWriter(uploader.cluster(), dataset)) {
       var badRatio = new BadRecordRatio(keepGoing);
-      Optional<String> clusterId = uploader.cluster().clusterId();
+      String clusterId =
+          uploader
+              .cluster()
+              .clusterId()
+              .orElseThrow(() ->
+                  new IOException(
+                      "the replies lack the header Gridfold-Cluster. Any proxy must pass it"));
       Target target = uploader.target(dataset);
       Function<Tags, InputOptions> options = tags -> reading.toInputOptions(dataset, "skip", tags);
       // A wrong option must fail before any record comes.
@@ -105,7 +115,7 @@ final class KafkaCommand implements Callable<Integer> {
               properties,
               new Group(name.strip(), dataset, clusterId),
               target,
-              new EarlierRecords(properties, uploader.cluster(), dataset, target, options),
+              adoptOffsets,
               sink,
               badRatio)
           .run(topics, exitAtEnd, deadLetters.folder());

@@ -22,7 +22,7 @@ final class KafkaIngest {
   private final Properties properties;
   private final Group group;
   private final Target target;
-  private final EarlierRecords earlier;
+  private final boolean adoptsOffsets;
   private final RecordSink sink;
   private final BadRecordRatio badRatio;
   private final FirstStart firstStart;
@@ -33,10 +33,10 @@ final class KafkaIngest {
       Properties properties,
       Group group,
       Target target,
-      EarlierRecords earlier,
+      boolean adoptsOffsets,
       RecordSink sink,
       BadRecordRatio badRatio) {
-    this.earlier = earlier;
+    this.adoptsOffsets = adoptsOffsets;
     this.target = target;
     this.properties = properties;
     this.group = group;
@@ -74,11 +74,9 @@ final class KafkaIngest {
         var routineCalls = new LeaderCalls(properties)) {
       Progress.say("consumer group: " + group.name());
       var notes = new OffsetNotes(notesFolder, group, brokers.clusterId(), topics);
-      var committed = new GroupOffsets(brokers, group, notes, target);
+      var committed = new GroupOffsets(brokers, group, notes, target, adoptsOffsets);
       var logs = new Logs(brokers, calls);
       committed.open(firstStart, logs);
-      group.requireFilled(
-          brokers.committed(group.name()), older -> earlier.areMissed(older, brokers));
       var compaction = new Compaction(logs, gaps);
       var starts = new Starts(notes, gaps, brokers::mayCompact);
       for (var consumer = first; ; consumer = consumer()) {

@@ -33,7 +33,7 @@ final class OffsetNotes {
   private static final Pattern LINE =
       Pattern.compile("partition (\\d{1,9}) offset (\\d{1,18}) topic (\\S+)");
 
-  /** It follows its partition's line. A member of 0.5.0 takes it for a comment. */
+  /** It follows its partition's line. */
   private static final Pattern EPOCH = Pattern.compile("# partition (\\d{1,9}) epoch (\\d{1,9})");
 
   private final Path folder;

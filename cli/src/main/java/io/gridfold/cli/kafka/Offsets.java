@@ -80,7 +80,7 @@ final class Offsets implements ConsumerRebalanceListener {
 
   /** Whether the consumer has been given its partitions, if any, and has a position in each. */
   boolean isPlaced() {
-    return joined && unplaced.isEmpty() && !group.awaitsFirstStart();
+    return joined && unplaced.isEmpty() && !group.awaitsFirstCommit();
   }
 
   /** Lets the consumer read the partitions that it has been given since the last call. */
@@ -89,8 +89,9 @@ final class Offsets implements ConsumerRebalanceListener {
       return;
     }
     group.refresh();
+    group.commitAdopted(consumer);
     group.commitFirstStarts(consumer);
-    if (group.awaitsFirstStart()) {
+    if (group.awaitsFirstCommit()) {
       return;
     }
     var existing = new HashSet<>(unplaced);
@@ -114,7 +115,7 @@ final class Offsets implements ConsumerRebalanceListener {
         start = stored;
       }
       seek(partition, start);
-      if (!start.equals(committed) || group.lacksDatasetId(partition)) {
+      if (!start.equals(committed)) {
         uncommitted.put(partition, start);
       }
       unplaced.remove(partition);

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
@@ -23,7 +24,7 @@ final class KafkaBroker implements AutoCloseable {
   private Process process;
 
   KafkaBroker(Path dir) throws Exception {
-    this(dir, false, "");
+    this(dir, _ -> "", "");
   }
 
   /**
@@ -33,7 +34,7 @@ final class KafkaBroker implements AutoCloseable {
   static KafkaBroker secured(Path dir, Path keyAndCertificate, Path authority) throws Exception {
     return new KafkaBroker(
         dir,
-        true,
+        own -> ",SSL://" + own.tlsAddress() + ",SASL_SSL://" + own.saslAddress(),
         """
         ssl.keystore.type=PEM
         ssl.keystore.location=%s
@@ -48,8 +49,23 @@ final class KafkaBroker implements AutoCloseable {
                 keyAndCertificate, authority, UNSIGNED_TOKEN, PlainLoginModule.class.getName()));
   }
 
-  private KafkaBroker(Path dir, boolean secured, String settings) throws Exception {
-    String more = secured ? ",SSL://" + tlsAddress() + ",SASL_SSL://" + saslAddress() : "";
+  /** Also listens for the user ann with the password pw, who may do only what she is allowed. */
+  static KafkaBroker withRights(Path dir) throws Exception {
+    return new KafkaBroker(
+        dir,
+        own -> ",SASL_PLAINTEXT://" + own.saslAddress(),
+        """
+        sasl.enabled.mechanisms=PLAIN
+        listener.name.sasl_plaintext.plain.sasl.jaas.config=%s required user_ann="pw";
+        authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+        super.users=User:ANONYMOUS
+        """
+            .formatted(PlainLoginModule.class.getName()));
+  }
+
+  private KafkaBroker(Path dir, Function<KafkaBroker, String> listeners, String settings)
+      throws Exception {
+    String more = listeners.apply(this);
     this.dir = Files.createDirectories(dir);
     config =
         Files.writeString(
@@ -58,7 +74,7 @@ final class KafkaBroker implements AutoCloseable {
             node.id=1
             process.roles=broker,controller
             listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d%4$s
-            listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SSL:SSL,SASL_SSL:SASL_SSL
+            listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SSL:SSL,SASL_SSL:SASL_SSL,SASL_PLAINTEXT:SASL_PLAINTEXT
             controller.listener.names=CONTROLLER
             controller.quorum.voters=1@127.0.0.1:%2$d
             log.dirs=%3$s/data

@@ -70,9 +70,10 @@ class KafkaCutLogsIT extends KafkaFixture {
       deleteBefore(name, 20);
     }
     setOffset("manual", 20, "");
-    for (String name : List.of("expired", "renewed", "manual")) {
+    for (String name : List.of("expired", "renewed")) {
       toEnd(live, name).succeeded();
     }
+    toEnd(live, "manual", "--adopt-offsets").succeeded();
     assertFails("deleted up to 15 records", toEnd(live, "overtaken"));
     toEnd(live, "latest", properties("latest", "auto.offset.reset=latest")).succeeded();
     var older = admin.describeTopics(List.of("older")).allTopicNames().get().get("older");
@@ -89,7 +90,7 @@ class KafkaCutLogsIT extends KafkaFixture {
   @FieldSource("PLACED")
   void recordsBelowAnOffsetThatNoRecordLedToAreRead(String name) throws Exception {
     sendKeyed(name, 0, 30, 30);
-    Result result = toEnd(live, name);
+    Result result = name.equals("older") ? toEnd(live, name, "--adopt-offsets") : toEnd(live, name);
     int before = name.equals("renewed") ? 20 : 5;
     assertEquals(before + 30, live.totals(0, name).get("count").asInt(), result.err());
     assertFails("lost the end of partition " + name, result);

@@ -2,9 +2,7 @@ package io.gridfold.cli.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.gridfold.cli.data.Samples;
 import io.gridfold.cli.data.Trucks;
@@ -12,6 +10,7 @@ import io.gridfold.cli.fixture.Gate;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.Gridfold.Result;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -51,10 +50,13 @@ class KafkaDatasetsIT extends KafkaFixture {
             new TopicPartition("quiet", 1),
             new OffsetAndMetadata(0, topic));
     admin.alterConsumerGroupOffsets(group("quiet"), offsets).all().get();
+    assertFails("--adopt-offsets", toEnd(live, "quiet"));
+    toEnd(live, "quiet", "--adopt-offsets").succeeded();
     toEnd(live, "quiet").succeeded();
     trucks.delete("quiet");
     trucks.declare("quiet", Trucks.TAGS);
     assertFails("has been deleted", toEnd(live, "quiet"));
+    assertFails("has been deleted", toEnd(live, "quiet", "--adopt-offsets"));
   }
 
   @Test
@@ -144,9 +146,11 @@ class KafkaDatasetsIT extends KafkaFixture {
   @Test
   void olderOffsetsDoNotOutliveTheirDataset() throws Exception {
     var trucks = olderGroupOfDeleted("older");
-    assertFails("has been deleted", toEnd(live, "older"));
+    assertFails("name no dataset", toEnd(live, "older"));
     trucks.declare("older", Trucks.TAGS);
-    assertFails("has been deleted", toEnd(live, "older"));
+    assertFails("name no dataset", toEnd(live, "older"));
+    toEnd(live, "older", "--group=anew").succeeded();
+    assertEquals(25, live.totals(0, "older").get("count").asInt());
   }
 
   @Test
@@ -155,47 +159,53 @@ class KafkaDatasetsIT extends KafkaFixture {
         .client()
         .request("PUT", "/v1/datasets/refilled?retention=15000d", null);
     live.write(0, "refilled", Samples.csv(0, 1));
-    assertFails("has been deleted", toEnd(live, "refilled"));
+    assertFails("name no dataset", toEnd(live, "refilled"));
   }
 
-  /** Expected to fail, so it counts as skipped. It fails once the promise holds. */
   @Test
   void norIfKafkaHasDeletedTheirRecords() throws Exception {
     olderGroupOfDeleted("trimmed");
     live.write(0, "trimmed", Samples.csv(0, 1));
     deleteBefore("trimmed", 1);
-    Result result = toEnd(live, "trimmed");
-    assertThrows(
-        AssertionError.class,
-        () -> assertFails("has been deleted", result),
-        "the known issue is gone");
-    abort("A known issue: the group is not refused. " + result.succeeded());
+    assertFails("name no dataset", toEnd(live, "trimmed"));
+    Samples.assertHolds(1, live, 0, "trimmed");
   }
 
   @Test
-  void anOlderGroupGoesOnIfItsReadingsAreThereOrHaveExpired() throws Exception {
-    topicOfTrucks("lasting");
-    toEnd(live, "lasting").succeeded();
-    makeOlder("lasting");
-    toEnd(live, "lasting", "--constant=7").succeeded();
-    for (String age : List.of("1d", "15000d")) {
-      Gridfold.run("retention", "lasting", age, "--yes", "--url", live.urls()).succeeded();
+  void offsetsThatAreSetByHandMustBeAdoptedUnlessTheySkipNothing() throws Exception {
+    createTopic("manual");
+    send("manual", 100, 110);
+    send("manual", 0, 30);
+    setOffsets("manual", group("manual"), 5);
+    assertFails("--adopt-offsets", toEnd(live, "manual"));
+    new Trucks(live).assertMissing("manual");
+    toEnd(live, "manual", "--adopt-offsets").succeeded();
+    Samples.assertHolds(30, live, 0, "manual");
+
+    setOffsets("manual", group("manual"), 0);
+    toEnd(live, "manual").succeeded();
+    assertEquals(40, live.totals(0, "manual").get("count").asInt());
+  }
+
+  @Test
+  void adoptingMarksAlsoThePartitionsOfOtherMembers() throws Exception {
+    topicOfTrucks("idle");
+    send("idle", 100, 110);
+    toEnd(live, "idle").succeeded();
+    makeOlder("idle");
+    try (var other = member(group("idle"), "idle")) {
+      var _ = follow("idle", "--adopt-offsets");
+      Gridfold.await(
+          "both marks",
+          () -> {
+            var _ = other.poll(Duration.ofMillis(50));
+            return offsets("idle").values().stream().noneMatch(Group::namesNoDataset);
+          });
+      Gridfold.await(
+          "the other member to have a partition",
+          () -> other.poll(Duration.ofMillis(50)).isEmpty() && other.assignment().size() == 1);
     }
-    makeOlder("lasting");
-    toEnd(live, "lasting").succeeded();
-  }
-
-  @Test
-  void anOlderGroupIsNotJudgedByRecordsFromBeforeItsStart() throws Exception {
-    topicOfTrucks("joined");
-    live.write(0, "joined", Samples.csv(0, 1));
-    toEnd(live, "joined", properties("joined", "auto.offset.reset=latest")).succeeded();
-    send("joined", List.of("junk".getBytes(UTF_8)));
-    toEnd(live, "joined", "--keep-going").succeeded();
-    makeOlder("joined");
-    send("joined", 1, 5);
-    toEnd(live, "joined").succeeded();
-    Samples.assertHolds(5, live, 0, "joined");
+    assertEquals(11, committed(group("idle")));
   }
 
   private Trucks olderGroupOfDeleted(String name) throws Exception {
@@ -207,10 +217,12 @@ class KafkaDatasetsIT extends KafkaFixture {
     return trucks;
   }
 
+  private Map<TopicPartition, OffsetAndMetadata> offsets(String name) throws Exception {
+    return admin.listConsumerGroupOffsets(group(name)).partitionsToOffsetAndMetadata().get();
+  }
+
   private void makeOlder(String name) throws Exception {
-    var offsets =
-        new HashMap<>(
-            admin.listConsumerGroupOffsets(group(name)).partitionsToOffsetAndMetadata().get());
+    var offsets = new HashMap<>(offsets(name));
     offsets.replaceAll((_, at) ->
         new OffsetAndMetadata(
             at.offset(), at.leaderEpoch(), at.metadata().replaceFirst("id \\d+ of ", "")));

@@ -11,6 +11,7 @@ import io.gridfold.cli.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,12 +24,14 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -48,9 +51,13 @@ abstract class KafkaFixture {
   @BeforeAll
   void start(@TempDir Path folder) throws Exception {
     dir = folder;
-    broker = new KafkaBroker(dir.resolve("kafka"));
+    broker = newBroker(dir.resolve("kafka"));
     live = TestCluster.start(dir.resolve("live"), 1);
     admin = Admin.create(Map.of("bootstrap.servers", broker.address()));
+  }
+
+  KafkaBroker newBroker(Path folder) throws Exception {
+    return new KafkaBroker(folder);
   }
 
   @AfterEach
@@ -138,6 +145,26 @@ abstract class KafkaFixture {
         var _ = producer.send(new ProducerRecord<>(topic, partition, null, Samples.json(n)));
       }
     }
+  }
+
+  /** Sets a group's offset in both partitions, as Kafka's own tools do. */
+  void setOffsets(String topic, String group, long offset) throws Exception {
+    var at = new OffsetAndMetadata(offset);
+    var offsets = Map.of(new TopicPartition(topic, 0), at, new TopicPartition(topic, 1), at);
+    admin.alterConsumerGroupOffsets(group, offsets).all().get();
+  }
+
+  /** A consumer that has joined a group, and commits nothing. */
+  KafkaConsumer<String, String> member(String group, String topic) throws Exception {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers", broker.address(), "group.id", group, "enable.auto.commit", false);
+    var member = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+    member.subscribe(List.of(topic));
+    Gridfold.await(
+        "it to join",
+        () -> member.poll(Duration.ofMillis(50)).isEmpty() && !member.assignment().isEmpty());
+    return member;
   }
 
   List<Integer> brokers() throws Exception {

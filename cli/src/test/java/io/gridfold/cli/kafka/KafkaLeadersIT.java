@@ -32,7 +32,7 @@ class KafkaLeadersIT extends KafkaFixture {
     sendTo("cars", 0, 0, 1);
     var partition = new TopicPartition("cars", 0);
     var topics = List.of("cars");
-    var group = Group.byDefault("cars", Optional.empty());
+    var group = Group.byDefault("cars", "c");
     var settings = new Properties();
     settings.setProperty("bootstrap.servers", broker.address());
     settings.setProperty("group.id", group.name());
@@ -48,7 +48,8 @@ class KafkaLeadersIT extends KafkaFixture {
       silent.configureBlocking(false);
       var notes = new OffsetNotes(dir, group, brokers.clusterId(), topics);
       var committed =
-          new GroupOffsets(brokers, group, notes, new Target("any", () -> Declaration.MISSING));
+          new GroupOffsets(
+              brokers, group, notes, new Target("any", () -> Declaration.MISSING), false);
       var logs = new Logs(brokers, calls);
       committed.open(new FirstStart("earliest"), logs);
       var gaps = new Gaps();

@@ -18,12 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -157,7 +155,7 @@ class KafkaOffsetsIT extends KafkaFixture {
   void offsetsBelongToOneCluster() throws Exception {
     createTopic("two");
     send("two", 0, 40);
-    commitAsBefore("two", 20);
+    setOffsets("two", "gridfold-two", 20);
     toEnd(live, "two").succeeded();
     send("two", 40, 50);
     toEnd(other, "two").succeeded();
@@ -175,9 +173,9 @@ class KafkaOffsetsIT extends KafkaFixture {
     String latest = properties("latest", "auto.offset.reset=latest");
     createTopic("upgraded");
     send("upgraded", 100, 110);
-    commitAsBefore("upgraded", 5);
+    setOffsets("upgraded", "gridfold-upgraded", 5);
     send("upgraded", 0, 30);
-    toEnd(live, "upgraded", latest).succeeded();
+    toEnd(live, "upgraded", latest, "--group=gridfold-upgraded", "--adopt-offsets").succeeded();
     Samples.assertHolds(30, live, 0, "upgraded");
 
     createTopic("fresh");
@@ -189,7 +187,7 @@ class KafkaOffsetsIT extends KafkaFixture {
   }
 
   @Test
-  void aGroupOfTheLastReleaseGoesOnWhereItWas() throws Exception {
+  void anAdoptedGroupGoesOnWhereItWas() throws Exception {
     createTopic("kept");
     send("kept", 100, 110);
     send("kept", 0, 30);
@@ -200,8 +198,10 @@ class KafkaOffsetsIT extends KafkaFixture {
             new TopicPartition("kept", 0), new OffsetAndMetadata(5, Optional.of(0), mark),
             new TopicPartition("kept", 1), new OffsetAndMetadata(5, mark));
     admin.alterConsumerGroupOffsets(group("kept"), offsets).all().get();
-    assertFails("Give another --group", toEnd(other, "kept", "--group=" + group("kept")));
-    toEnd(live, "kept").succeeded();
+    assertFails(
+        "Give another --group",
+        toEnd(other, "kept", "--adopt-offsets", "--group=" + group("kept")));
+    toEnd(live, "kept", "--adopt-offsets").succeeded();
     Samples.assertHolds(30, live, 0, "kept");
   }
 
@@ -213,26 +213,12 @@ class KafkaOffsetsIT extends KafkaFixture {
     var left = Map.of(new TopicPartition("heir", 0), new OffsetAndMetadata(1));
     admin.alterConsumerGroupOffsets("gridfold-heir", left).all().get();
     send("heir", 0, 20_000);
-    String heir = group("heir");
-    var text = new StringDeserializer();
+    String heir = "gridfold-heir";
     try {
       // A member that does not poll keeps the ingest from its partitions until the node is paused.
-      try (var member =
-          new KafkaConsumer<>(
-              Map.<String, Object>of(
-                  "bootstrap.servers",
-                  broker.address(),
-                  "group.id",
-                  heir,
-                  "enable.auto.commit",
-                  false),
-              text,
-              text)) {
-        member.subscribe(List.of("heir"));
-        Gridfold.await(
-            "it to join",
-            () -> member.poll(Duration.ofMillis(50)).isEmpty() && !member.assignment().isEmpty());
-        follow("heir", properties("heir", "auto.offset.reset=latest\nmax.poll.interval.ms=3000"));
+      try (var _ = member(heir, "heir")) {
+        String settings = properties("heir", "auto.offset.reset=latest\nmax.poll.interval.ms=3000");
+        follow("heir", settings, "--group=" + heir, "--adopt-offsets");
         Gridfold.await("the ingest to start", () -> log("heir").contains("consumer group"));
         live.signal(0, "STOP");
       }
@@ -289,12 +275,5 @@ class KafkaOffsetsIT extends KafkaFixture {
         "must be earliest", toEnd(live, "since", properties("since", "auto.offset.reset=last")));
     toEnd(live, "since", properties("since", "auto.offset.reset=by_duration:PT1H")).succeeded();
     Samples.assertHolds(1, live, 0, "since");
-  }
-
-  /** As the default group of 0.3.1 did, in both partitions. */
-  private void commitAsBefore(String name, long offset) throws Exception {
-    var at = new OffsetAndMetadata(offset);
-    var offsets = Map.of(new TopicPartition(name, 0), at, new TopicPartition(name, 1), at);
-    admin.alterConsumerGroupOffsets("gridfold-" + name, offsets).all().get();
   }
 }

@@ -15,7 +15,7 @@ class StartsTest {
   /** Epoch 0 was read up to 3,000 and epoch 1 from there, but the new log has epoch 0 to 5,000. */
   @Test
   void aCutLogMayDifferBelowTheOffsetThatKafkaNames(@TempDir Path dir) throws IOException {
-    var notes = new OffsetNotes(dir, Group.byDefault("cars", Optional.empty()), "k", List.of());
+    var notes = new OffsetNotes(dir, Group.byDefault("cars", "c"), "k", List.of());
     Position next =
         new Starts(notes, new Gaps(), _ -> false)
             .recover(
