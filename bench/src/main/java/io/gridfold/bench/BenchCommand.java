@@ -125,6 +125,9 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Also write every figure to this file.")
   private @Nullable Path json;
 
+  /** The nodes at {@code --url} that stopped listening during the run. */
+  private List<URI> gone = List.of();
+
   /** A search on a cluster of its own, for programs that compare Gridfold with other stores. */
   public static BenchCommand searching(WorkloadOptions workload, ClusterOptions local) {
     var command = new BenchCommand();
@@ -143,7 +146,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
     report.verdict().examples().forEach(example -> out.println("WRONG: " + example));
     out.println("\n" + report.summary());
-    return report.verdict().wrong() == 0 ? 0 : 1;
+    gone.forEach(url -> out.println("ENDED: the node at " + url + " no longer listens"));
+    return report.verdict().wrong() == 0 && gone.isEmpty() ? 0 : 1;
   }
 
   /** Runs the benchmark that the options describe, and writes its progress to {@code log}. */
@@ -195,27 +199,41 @@ public final class BenchCommand implements Callable<Integer> {
                     drill.drills.contains(Drills.Drill.FULL_DISK),
                     log)
                 : null) {
-      List<URI> urls = cluster == null ? remote.urls : cluster.awaitNodes();
-      if (local.loadCores != null) {
-        Processes.pinSelf(local.loadCores);
+      if (cluster == null) {
+        return measureAt(remote.urls, meeting, null, log);
       }
-      workload.fleet.seed = meeting.agree(workload.fleet.seed);
-      String dataset = "kestrel-" + meeting.agree(Clock.millis());
-      Access access = remote.access(urls, dataset);
-      if (retention != null && meeting.leads()) {
-        createDatasets(access, retention);
+      List<URI> urls = cluster.awaitNodes();
+      return cluster.watch(() -> measureAt(urls, meeting, cluster, log));
+    }
+  }
+
+  private Report measureAt(
+      List<URI> urls, Meeting meeting, @Nullable LocalCluster cluster, PrintWriter log)
+      throws Exception {
+    if (local.loadCores != null) {
+      Processes.pinSelf(local.loadCores);
+    }
+    workload.fleet.seed = meeting.agree(workload.fleet.seed);
+    String dataset = "kestrel-" + meeting.agree(Clock.millis());
+    Access access = remote.access(urls, dataset);
+    if (retention != null && meeting.leads()) {
+      createDatasets(access, retention);
+    }
+    Plan plan = workload.plan(urls.size(), meeting.agree(Clock.millis()));
+    log.printf("seed %d, dataset %s%n%s%n", plan.world().seed(), dataset, plan.workload());
+    int connections = remote.connections(drill.floodsQueries());
+    try (var target =
+            javaClient
+                ? new ClientTarget(remote.client(urls), access, connections)
+                : new HttpTarget(access, connections).goingHome(!inTurn);
+        var api = new Api(access)) {
+      var traffic = new Traffic(target, workload.patience());
+      List<URI> absent = api.notListening();
+      Report report = drive(plan, traffic, api, meeting, cluster, log);
+      if (cluster == null && !drill.drills.contains(Drills.Drill.OUTSIDE)) {
+        gone = api.notListening().stream().filter(url -> !absent.contains(url)).toList();
       }
-      Plan plan = workload.plan(urls.size(), meeting.agree(Clock.millis()));
-      log.printf("seed %d, dataset %s%n%s%n", plan.world().seed(), dataset, plan.workload());
-      int connections = remote.connections(drill.floodsQueries());
-      try (var target =
-              javaClient
-                  ? new ClientTarget(remote.client(urls), access, connections)
-                  : new HttpTarget(access, connections).goingHome(!inTurn);
-          var api = new Api(access)) {
-        var traffic = new Traffic(target, workload.patience());
-        return drive(plan, traffic, api, meeting, cluster, log);
-      }
+      return report;
     }
   }
 

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.net.httpserver.HttpServer;
 import io.gridfold.bench.ListStore.Flaw;
 import io.gridfold.bench.http.Json;
 import io.gridfold.bench.load.Tally;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,6 +107,26 @@ class BenchCommandTest {
   void aBuildThatHidesEarlyWritesPassesWhereSlowOnesAreExcused() throws IOException {
     try (var store = new ListStore(Flaw.HIDES_EARLY_WRITES)) {
       assertTrue(bench(store, " --mix 0,0,1,1 --slow-write 25ms", 0).verdict().exact() > 0);
+    }
+  }
+
+  @Test
+  void aNodeThatStopsListeningFailsTheRun() throws IOException {
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    String url = "http://127.0.0.1:" + node.getAddress().getPort();
+    node.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(503, -1);
+          if (exchange.getRequestMethod().equals("POST")) {
+            Thread.startVirtualThread(() -> node.stop(0));
+          }
+        });
+    node.start();
+    try (var store = new ListStore(Flaw.NONE)) {
+      Outcome outcome = run(new BenchCommand(), store, SMALL + " --url " + url);
+      assertEquals(1, outcome.exitCode(), outcome.output());
+      assertTrue(outcome.output().contains("ENDED: the node at " + url), outcome.output());
     }
   }
 

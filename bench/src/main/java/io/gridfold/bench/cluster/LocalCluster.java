@@ -8,12 +8,14 @@ import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,16 +26,20 @@ import tools.jackson.databind.JsonNode;
  * ends when it is closed or when this JVM exits.
  */
 public final class LocalCluster implements AutoCloseable {
+  private static final int LOOK_MILLIS = 250;
+
   private final Path dir;
   private final boolean temporary;
   private final @Nullable ShrinkingDisk lastDisk;
   private final Process launcher;
-  private final Map<Integer, ProcessHandle> processes = new ConcurrentHashMap<>();
+  private final NodeProcesses processes;
   private List<JsonNode> nodes = List.of();
-  private boolean closed;
+  private volatile boolean keepsLogs;
+  private volatile boolean closed;
 
   /**
-   * Starts the launcher. Without a folder it makes one, and deletes it at the end.
+   * Starts the launcher. Without a folder it makes one, and deletes it at the end, all but the logs
+   * of a failed run.
    *
    * @param build whether the launcher may build its checkout first
    * @param onOwnDisk the last node's number, if it is to have a disk that can be filled
@@ -58,7 +64,8 @@ public final class LocalCluster implements AutoCloseable {
             : null;
     var command = new ArrayList<>(List.of(launcherPath.toString(), "local", "--dir", "" + dir));
     command.addAll(options);
-    launcher = spawn(command, build);
+    launcher = spawn(command, build, log());
+    processes = new NodeProcesses(dir, launcher, log());
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
@@ -67,32 +74,86 @@ public final class LocalCluster implements AutoCloseable {
     Path list = dir.resolve("nodes.json");
     while (!Files.exists(list) || !Files.readString(list).strip().endsWith("]")) {
       if (launcher.waitFor(100, TimeUnit.MILLISECONDS)) {
+        keepsLogs = true;
         throw new IOException("the cluster did not start:\n" + Files.readString(log()));
       }
     }
     nodes = Json.MAPPER.readTree(list).valueStream().toList();
     for (int i = 0; i < nodes.size(); i++) {
-      processes.put(i, ProcessHandle.of(nodes.get(i).required("pid").longValue()).orElseThrow());
+      Optional<ProcessHandle> process = ProcessHandle.of(nodes.get(i).required("pid").longValue());
+      if (process.isEmpty()) {
+        keepsLogs = true;
+        throw new IOException(
+            "node-%d ended unasked as it began to serve; see %s".formatted(i, processes.log(i)));
+      }
+      processes.started(i, process.get());
     }
     return nodes.stream().map(node -> URI.create(node.required("url").stringValue())).toList();
   }
 
+  /**
+   * Runs a job on this thread, and interrupts it if a node ends unasked, since a load may wait for
+   * that node for ever. It then fails with the node's status, which it also adds to {@link #log}.
+   */
+  public <T> T watch(Callable<T> job) throws Exception {
+    Thread worker = Thread.currentThread();
+    var watcher = Executors.newSingleThreadScheduledExecutor();
+    Runnable look =
+        () -> {
+          if (!closed && !processes.endedUnasked().isEmpty()) {
+            worker.interrupt();
+          }
+        };
+    var _ = watcher.scheduleWithFixedDelay(look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    T result;
+    try (watcher) {
+      result = job.call();
+    } catch (Exception e) {
+      requireNoExit();
+      throw e;
+    }
+    requireNoExit();
+    return result;
+  }
+
+  private void requireNoExit() throws IOException, InterruptedException {
+    List<Integer> ended = processes.endedUnasked();
+    if (ended.isEmpty() || closed) {
+      return;
+    }
+    keepsLogs = true;
+    var _ = Thread.interrupted();
+    var text = new StringBuilder();
+    for (int node : ended) {
+      text.append(processes.describe(node));
+    }
+    Files.writeString(log(), text, StandardOpenOption.APPEND);
+    throw new IOException(text.toString().strip());
+  }
+
+  /** Has the logs outlast a temporary folder, and says where they are. */
+  public Path keepLogs() {
+    keepsLogs = true;
+    return dir;
+  }
+
   public void kill(int node) {
-    end(process(node));
+    end(processes.release(node));
   }
 
   /** Sends SIGTERM, and waits for the node to end. */
   public void stop(int node) {
-    process(node).destroy();
-    process(node).onExit().join();
+    ProcessHandle process = processes.release(node);
+    process.destroy();
+    process.onExit().join();
   }
 
   public void pause(int node) throws IOException, InterruptedException {
-    Processes.signal("STOP", process(node));
+    Processes.signal("STOP", processes.get(node));
   }
 
   public void resume(int node) throws IOException, InterruptedException {
-    Processes.signal("CONT", process(node));
+    Processes.signal("CONT", processes.get(node));
   }
 
   public void empty(int node) throws IOException {
@@ -106,7 +167,7 @@ public final class LocalCluster implements AutoCloseable {
 
   public void restart(int node) throws IOException {
     var command = nodes.get(node).required("command").valueStream().map(JsonNode::stringValue);
-    processes.put(node, spawn(command.toList(), false).toHandle());
+    processes.restarted(node, spawn(command.toList(), false, processes.log(node)));
   }
 
   public ShrinkingDisk lastDisk() {
@@ -131,23 +192,19 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public boolean alive(int node) {
-    return process(node).isAlive();
+    return !processes.endedUnasked().contains(node);
   }
 
   public Path log() {
     return dir.resolve("cluster.log");
   }
 
-  private ProcessHandle process(int node) {
-    return Objects.requireNonNull(processes.get(node));
-  }
-
-  private Process spawn(List<String> command, boolean build) throws IOException {
+  private static Process spawn(List<String> command, boolean build, Path log) throws IOException {
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     if (!build) {
       builder.environment().put("GRIDFOLD_NO_BUILD", "1");
     }
-    return builder.redirectOutput(Redirect.appendTo(log().toFile())).start();
+    return builder.redirectOutput(Redirect.appendTo(log.toFile())).start();
   }
 
   private static void end(ProcessHandle process) {
@@ -161,7 +218,7 @@ public final class LocalCluster implements AutoCloseable {
       return;
     }
     closed = true;
-    Stream.concat(launcher.descendants(), processes.values().stream())
+    Stream.concat(launcher.descendants(), processes.all().stream())
         .toList()
         .forEach(LocalCluster::end);
     end(launcher.toHandle());
@@ -170,12 +227,24 @@ public final class LocalCluster implements AutoCloseable {
         lastDisk.unmount();
       }
       if (temporary) {
-        Processes.deleteTree(dir);
+        deleteFolder();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void deleteFolder() throws IOException {
+    if (!keepsLogs) {
+      Processes.deleteTree(dir);
+      return;
+    }
+    try (Stream<Path> entries = Files.list(dir)) {
+      for (Path entry : entries.filter(path -> !path.toString().endsWith(".log")).toList()) {
+        Processes.deleteTree(entry);
+      }
     }
   }
 }

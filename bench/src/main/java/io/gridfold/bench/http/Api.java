@@ -2,6 +2,8 @@ package io.gridfold.bench.http;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -48,6 +50,28 @@ public final class Api implements AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return Optional.empty();
+    }
+  }
+
+  /** The nodes whose ports refuse a connection. A busy or paused node is not among them. */
+  public List<URI> notListening() {
+    return IntStream.range(0, access.urls().size())
+        .boxed()
+        .gather(
+            Gatherers.mapConcurrent(LOOKS_AT_ONCE, node -> Optional.of(node).filter(this::refuses)))
+        .flatMap(node -> node.map(access.urls()::get).stream())
+        .toList();
+  }
+
+  private boolean refuses(int node) {
+    try {
+      client.send(request(node, "/healthz", LOOK_TIMEOUT).build(), BodyHandlers.discarding());
+      return false;
+    } catch (IOException e) {
+      return e instanceof ConnectException;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
     }
   }
 

@@ -165,10 +165,9 @@ record Faults(LocalCluster cluster, Traffic traffic, Api api, Drills.Settings se
   private double await(int node, long startNanos, BooleanSupplier condition)
       throws IOException, InterruptedException {
     while (!condition.getAsBoolean()) {
-      if (!cluster.alive(node) || Clock.secondsSince(startNanos) > RECOVERY_SECONDS) {
+      if (Clock.secondsSince(startNanos) > RECOVERY_SECONDS) {
         throw new IOException(
-            "node-%d did not come back; see the logs in %s"
-                .formatted(node, cluster.log().getParent()));
+            "node-%d did not come back; see the logs in %s".formatted(node, cluster.keepLogs()));
       }
       Thread.sleep(100);
     }

@@ -10,12 +10,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node, which may be running, paused or down. Owned by the nemesis's thread. */
 final class NodeProcess {
   private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
+
+  /** The status after SIGKILL. A node with another one was already on its way out. */
+  private static final int KILLED = 137;
 
   final int index;
   final Target target;
@@ -24,6 +28,7 @@ final class NodeProcess {
   private final Path log;
   private final History history;
   private volatile @Nullable Process process;
+  private volatile @Nullable String exit;
 
   NodeProcess(
       int index, Target target, Folder folder, List<String> command, Path log, History history) {
@@ -53,16 +58,28 @@ final class NodeProcess {
     if (running == null || running.isAlive()) {
       return false;
     }
-    history.incident(Promise.NODES_STAY_UP, this + " exited with " + running.exitValue());
     process = null;
+    endedUnasked(running);
     return true;
+  }
+
+  private void endedUnasked(Process ended) {
+    exit = "%s ended unasked, with status %d; see %s".formatted(this, ended.exitValue(), log);
+    history.incident(Promise.NODES_STAY_UP, exit);
+  }
+
+  /** How it last ended unasked, if it ever has. */
+  Optional<String> exit() {
+    return Optional.ofNullable(exit);
   }
 
   void kill() {
     Process running = process;
     if (running != null && !died()) {
       process = null;
-      running.destroyForcibly().onExit().join();
+      if (running.destroyForcibly().onExit().join().exitValue() != KILLED) {
+        endedUnasked(running);
+      }
     }
   }
 

@@ -15,9 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A cluster of one node, apart from the one under test. Closing it deletes its folder. */
+/**
+ * A cluster of one node, apart from the one under test. Closing it deletes its folder, and fails if
+ * the node has ended unasked.
+ */
 final class Spare implements Closeable {
   static final String NAME = "spare";
 
@@ -54,9 +58,20 @@ final class Spare implements Closeable {
   void start(Api api) throws IOException {
     checkPort();
     node.start();
-    if (!Pause.until(Stage.HEAL_LIMIT, () -> api.bootstrap(target))
-        || !Pause.until(Stage.HEAL_LIMIT, () -> api.isReady(target))) {
+    await(() -> api.bootstrap(target));
+    await(() -> api.isReady(target));
+  }
+
+  private void await(BooleanSupplier step) throws IOException {
+    if (!Pause.until(Stage.HEAL_LIMIT, () -> node.died() || step.getAsBoolean())) {
       throw new IOException("the spare node did not start; see " + log());
+    }
+    requireNoExit();
+  }
+
+  private void requireNoExit() throws IOException {
+    if (node.exit().orElse(null) instanceof String exit) {
+      throw new IOException(exit);
     }
   }
 
@@ -77,5 +92,6 @@ final class Spare implements Closeable {
   public void close() throws IOException {
     node.kill();
     Shell.run("rm", "-r", dir);
+    requireNoExit();
   }
 }

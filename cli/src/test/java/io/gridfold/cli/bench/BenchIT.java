@@ -1,11 +1,41 @@
 package io.gridfold.cli.bench;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class BenchIT {
+  @Test
+  void aNodeThatEndsUnaskedFailsTheRun(@TempDir Path dir) throws Exception {
+    String line =
+        "bench --scale 0.002 --preload 0 --warm-up 0 --duration 10m --nodes 1 --memory 512m --port "
+            + Gridfold.freePorts(5);
+    ProcessBuilder command = Gridfold.command((Object[]) line.split(" ", -1));
+    command.environment().put("GRIDFOLD_JAVA_OPTS", "-Djava.io.tmpdir=" + dir);
+    Path log = dir.resolve("bench.out");
+    Process bench = Gridfold.start(command, log);
+    try {
+      Gridfold.await("the load", () -> Files.readString(log).contains("dataset kestrel-"));
+      bench.children().flatMap(ProcessHandle::children).forEach(ProcessHandle::destroyForcibly);
+      Gridfold.await("the end", () -> !bench.isAlive());
+    } finally {
+      bench.descendants().forEach(ProcessHandle::destroyForcibly);
+      bench.destroyForcibly();
+    }
+    String output = Files.readString(log);
+    assertEquals(1, bench.exitValue(), output);
+    Matcher exit =
+        Pattern.compile("node-0 ended unasked, with status 137\\. (\\S+)").matcher(output);
+    assertTrue(exit.find() && Files.size(Path.of(exit.group(1))) > 0, output);
+  }
+
   @Test
   void answersStayRightWhileEachNodeIsPausedInTurn() throws Exception {
     String line =
