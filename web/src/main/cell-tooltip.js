@@ -2,6 +2,7 @@
 import { make } from "./dom.js";
 import { summary } from "./format.js";
 import { placeIn } from "./frame.js";
+import { tooltipOn } from "./tooltip.js";
 
 /** @typedef {import("./frame.js").Patch} Patch */
 
@@ -13,7 +14,7 @@ const REACH = 2;
  * @returns {(frame: Patch[]) => void} takes each new frame
  */
 export function cellTooltip(map) {
-  const tooltip = L.tooltip({ direction: "top", offset: [0, -4], permanent: true });
+  const tooltip = tooltipOn(map);
   const ring = L.circleMarker([0, 0], {
     radius: 6,
     color: "#fff",
@@ -33,15 +34,7 @@ export function cellTooltip(map) {
       return void tooltip.close();
     }
     ring.setLatLng(found.centre).addTo(map);
-    tooltip
-      .setContent(make("span", "", summary(found.cell)))
-      .setLatLng(found.centre)
-      .addTo(map);
-    // Near the screen's side, it moves along so that all of it shows.
-    const half = (tooltip.getElement()?.offsetWidth ?? 0) / 2;
-    const { x, y } = map.latLngToContainerPoint(found.centre);
-    const inside = Math.min(Math.max(x, half), map.getSize().x - half);
-    tooltip.setLatLng(map.containerPointToLatLng([inside, y]));
+    tooltip.show(make("div", "", summary(found.cell)), found.centre);
   }
 
   /** @param {L.LatLng | null} place */

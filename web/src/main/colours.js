@@ -24,6 +24,15 @@ const OUTLIERS = 0.02;
 
 export const measure = () => /** @type {keyof Figures} */ (state.colour);
 
+/**
+ * How near the hot end of the colours some figures are.
+ * @param {Figures | undefined} figures
+ */
+export function heatOf(figures) {
+  if (!figures?.count) return -Infinity;
+  return measure() === "count" ? figures.count : -(figures[measure()] ?? 0);
+}
+
 /** @returns {[low: number, high: number] | null} */
 export function fixedEnds() {
   const [low = 0, high = low] = numbers(state.scale);

@@ -7,10 +7,14 @@ import { keepFresh } from "./freshness.js";
 import { everywhere, permit } from "./permit.js";
 import { pageChoseTime } from "./search.js";
 import { series } from "./series.js";
-import { follow, go, range, READINGS, state, timeBounds, update, valueBounds } from "./state.js";
+import { follow, go, range, state, timeBounds, update, valueBounds } from "./state.js";
 import { offerTags, showTagFilter } from "./tag-filter.js";
+import { isHalfTyped, isReversed, takeTyped } from "./typed-fields.js";
 
 const HOUR_MILLIS = 3_600_000;
+/** @type {("from" | "to")[]} */
+const BOUNDS = ["from", "to"];
+const VALUES = ["min-value", "max-value"];
 
 /** The filter starts on the usual one, which leaves out parked cars. */
 const MOVING = "3,";
@@ -45,7 +49,6 @@ export function showControls() {
   showFilter();
   showTagFilter();
   showSummary();
-  follow(READINGS, () => complain(""));
 }
 
 /** A small screen folds the controls away behind a button, which sums them up. */
@@ -71,27 +74,30 @@ function typedTime(bound) {
 }
 
 function showTime() {
-  element("zone").textContent = ZONE;
   field("range").addEventListener("change", () => {
     if (field("range").value === "between") void startBetween().catch(() => {});
     else go({ range: field("range").value, from: "", to: "" });
   });
-  for (const bound of ["from", "to"]) {
-    field(bound).addEventListener("change", () => {
-      if (isReversed("from", "to"))
-        return complain("To is before From, so the time stays as it was.");
-      // Each keystroke is a change, and those in one field are one step for Back.
-      const typing = field(bound).dataset.link === location.hash;
-      (typing ? update : go)({ from: typedTime("from"), to: typedTime("to") });
-      field(bound).dataset.link = location.hash;
-    });
-  }
+  const judge = takeTyped(BOUNDS, "time-problem", timeComplaint, (bound) => {
+    // Each keystroke is a change, and those in one field are one step for Back.
+    const typing = field(bound).dataset.link === location.hash;
+    (typing ? update : go)({ from: typedTime("from"), to: typedTime("to") });
+    field(bound).dataset.link = location.hash;
+  });
   follow(["range", "from", "to"], () => {
     field("range").value = range();
     element("between").hidden = range() !== "between";
-    setField("from", localTime(state.from));
-    setField("to", localTime(state.to));
+    BOUNDS.forEach((bound) => setField(bound, localTime(state[bound])));
+    judge();
+    const unshown = BOUNDS.filter((bound) => state[bound] && !localTime(state[bound]));
+    const said = unshown.map((bound) => `${bound === "to" ? "To" : "From"} is ${state[bound]}`);
+    element("zone").textContent = [ZONE, ...said].join(" · ");
   });
+}
+
+function timeComplaint() {
+  if (isHalfTyped(...BOUNDS)) return "A time is incomplete, so the time stays as it was.";
+  return isReversed("from", "to") ? "To is before From, so the time stays as it was." : "";
 }
 
 /**
@@ -107,38 +113,26 @@ async function startBetween() {
   if (time && chosen() === before) update(time);
 }
 
-/**
- * It also ends any earlier complaint.
- * @type {(first: string, second: string) => boolean}
- */
-function isReversed(first, second) {
-  complain("");
-  return field(first).valueAsNumber > field(second).valueAsNumber;
-}
-
-/** @param {string} text */
-function complain(text) {
-  element("controls-problem").hidden = !text;
-  setText(element("controls-problem"), text);
+function filterComplaint() {
+  if (isHalfTyped(...VALUES)) return "A value is no number, so the filter stays as it was.";
+  return isReversed("min-value", "max-value")
+    ? "The first value is above the second, so the filter stays as it was."
+    : "";
 }
 
 function showFilter() {
-  const [least, greatest] = [field("min-value"), field("max-value")];
   field("filter").addEventListener("change", () => {
     go({ values: field("filter").checked ? MOVING : "" });
   });
-  for (const input of [least, greatest]) {
-    input.addEventListener("change", () => {
-      if (isReversed("min-value", "max-value"))
-        return complain("The first value is above the second, so the filter stays as it was.");
-      go({ values: `${least.value},${greatest.value}` });
-    });
-  }
+  const judge = takeTyped(VALUES, "filter-problem", filterComplaint, () => {
+    go({ values: VALUES.map((id) => field(id).value).join() });
+  });
   follow(["values"], () => {
     field("filter").checked = state.values !== "";
     element("values").hidden = state.values === "";
     setField("min-value", valueBounds().min_value ?? "");
     setField("max-value", valueBounds().max_value ?? "");
+    judge();
   });
 }
 

@@ -33,7 +33,7 @@ export function keep(file) {
 }
 
 /**
- * The geometries are left for the node to judge.
+ * The geometries, radii and filters are left for the node to judge.
  * @param {File} file
  * @returns {Promise<DistrictFile>}
  */
@@ -57,13 +57,13 @@ export async function readDistricts(file) {
   const indexes = new Map(all.map((feature, i) => [feature, i]));
   const districts = features.map((given, i) => {
     const { id, properties, geometry } = given;
-    const where = nameOf(properties?.where) || undefined;
+    const where = properties?.where;
     const name = nameOf(properties?.[key]) || nameOf(id) || `Feature ${i + 1}`;
     const radius = properties?.radius ?? USUAL_RADIUS_METRES;
     /** @type {GeoJSON.Feature} */
     const feature = { type: "Feature", properties: { radius, where }, geometry };
     return {
-      name: where ? `${name} (${where})` : name,
+      name: nameOf(where) ? `${name} (${nameOf(where)})` : name,
       index: indexes.get(given) ?? i,
       feature,
     };
@@ -132,12 +132,15 @@ const nameOf = (value) =>
 
 /**
  * A property called `name`; or else, of those with "name" in their key or else of all, the one
- * whose words best tell the features apart. Whole numbers serve where no words do.
+ * whose words best tell the features apart. Whole numbers serve where no words do. What the node
+ * reads is no name.
  * @param {GeoJSON.Feature[]} features
  */
 function namingProperty(features) {
   const sample = features.slice(0, 1000).map((feature) => feature.properties ?? {});
-  const keys = [...new Set(sample.flatMap((properties) => Object.keys(properties)))].slice(0, 200);
+  const keys = [...new Set(sample.flatMap((properties) => Object.keys(properties)))]
+    .filter((key) => key !== "radius" && key !== "where")
+    .slice(0, 200);
   const counted = keys.map((key) => {
     const words = sample.map((all) => nameOf(all[key])).filter((text) => /\p{L}/u.test(text));
     const codes = sample.map((all) => nameOf(all[key])).filter((text) => /^\d+$/.test(text));

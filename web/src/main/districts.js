@@ -1,22 +1,23 @@
 // A dropped file's districts in place of the heat map: coloured, ranked, and all at one cut.
 import { aggregate, geoJsonBody } from "./api.js";
 import { chosenFile } from "./district-file.js";
+import { coincide, drawnOf, EMPTY, haloOf, layerOf, stacked, styleOf } from "./district-layers.js";
 import { element, make } from "./dom.js";
 import { figure, summary } from "./format.js";
 import { keepFresh } from "./freshness.js";
 import { showLegend } from "./legend.js";
 import { ranking } from "./ranking.js";
-import { NO_REGION, pixels, straightInDegrees } from "./shapes.js";
+import { NO_REGION } from "./shapes.js";
 import { follow, go, READINGS, state, timeBounds, valueBounds } from "./state.js";
+import { tooltipOn } from "./tooltip.js";
 
-/** @typedef {import("./district-file.js").District} District */
+/** @typedef {import("./district-layers.js").Drawn} Drawn */
 
 const PERIOD_MILLIS = 2000;
 /** Each question carries the outlines, so a large file is asked about less often. */
 const BYTES_A_MILLI = 100;
-const EMPTY = "#566277";
-const THINNEST_ROAD_PIXELS = 3;
-const SMALLEST_MARK_PIXELS = 10;
+/** A tooltip tells of so many features in one place. */
+const MOST_TOLD = 4;
 
 /** @param {number} index */
 const choose = (index) => go({ ...NO_REGION, district: `${index}` });
@@ -28,66 +29,80 @@ const choose = (index) => go({ ...NO_REGION, district: `${index}` });
 export function showDistricts(map) {
   const renderer = L.canvas({ tolerance: 4 });
   const group = L.featureGroup().addTo(map);
-  /** @type {L.GeoJSON[]} */
-  let layers = [];
-  /** @type {(import("./api.js").Figures | undefined)[]} */
-  let figures = [];
-  const tooltip = L.tooltip({ direction: "top", offset: [0, -4], permanent: true });
-  let pointed = -1;
+  const halo = L.layerGroup().addTo(map);
+  /** @type {Drawn[]} In the file's order. */
+  let drawn = [];
+  const tooltip = tooltipOn(map);
+  /** @type {Drawn | undefined} */
+  let pointed;
+  let pointedAt = map.getCenter();
   const rank = ranking((index) => {
     choose(index);
-    const bounds = layers[index]?.getBounds();
+    const bounds = drawn[index]?.layer.getBounds();
     if (bounds && !map.getBounds().intersects(bounds)) map.panTo(bounds.getCenter());
   });
 
   function paint() {
     const districts = chosenFile()?.districts;
     if (!districts) return;
-    const colourOf = showLegend(figures.flatMap((all) => (all?.count ? [all] : [])));
-    const colours = districts.map((_, i) => (figures[i]?.count ? colourOf(figures[i]) : EMPTY));
-    districts.forEach((district, i) => {
-      const chosen = state.district === `${i}`;
-      layers[i]?.setStyle(styleOf(district, colours[i] ?? EMPTY, chosen, map));
-      if (chosen) layers[i]?.bringToFront();
-    });
+    const colourOf = showLegend(drawn.flatMap(({ figures }) => (figures?.count ? [figures] : [])));
+    /** @param {Drawn["figures"]} figures */
+    const colour = (figures) => (figures?.count ? colourOf(figures) : EMPTY);
+    const chosen = drawn[Number.parseInt(state.district)];
+    halo.clearLayers();
+    const rim = chosen && layerOf(chosen.feature, renderer, false).setStyle(haloOf(chosen, map));
+    const order = stacked(drawn);
+    for (const { layer, feature, figures } of order) {
+      layer.setStyle(styleOf(feature, colour(figures), map)).bringToFront();
+    }
+    if (rim) {
+      rim.addTo(halo);
+      order.forEach(({ layer, area }) => area === 0 && layer.bringToFront());
+    }
     describe();
     rank(
-      districts.map(({ name }, i) => ({ name, figures: figures[i], colour: colours[i] ?? EMPTY })),
+      districts.map(({ name }, i) => {
+        const figures = drawn[i]?.figures;
+        return { name, figures, colour: colour(figures) };
+      }),
     );
   }
 
   function describe() {
-    const [district, all] = [chosenFile()?.districts[pointed], figures[pointed]];
-    if (!district) return void tooltip.close();
-    tooltip.setContent(
-      make("span", "", make("strong", "", district.name), all ? summary(all) : ""),
-    );
-    tooltip.addTo(map);
+    const [districts, top] = [chosenFile()?.districts, pointed];
+    if (!districts || !top) return void tooltip.close();
+    const here = stacked(drawn.filter((other) => coincide(other, top))).reverse();
+    const lines = here.slice(0, MOST_TOLD).map((one) => {
+      const name = make("strong", "", districts[drawn.indexOf(one)]?.name ?? "");
+      return make("div", "", name, one.figures ? summary(one.figures) : "");
+    });
+    const more = here.length - lines.length;
+    tooltip.show(make("div", "", ...lines, more > 0 ? `and ${figure(more)} more` : ""), pointedAt);
   }
 
   /** @param {L.LeafletMouseEvent} event */
   function point({ type, target, latlng }) {
     const busy = map.getContainer().classList.contains("drawing");
-    pointed = type === "mouseout" || busy ? -1 : layers.indexOf(target);
-    tooltip.setLatLng(latlng);
+    pointed = type === "mouseout" || busy ? undefined : drawn.find(({ layer }) => layer === target);
+    pointedAt = latlng;
     describe();
-    if (type === "click" && pointed >= 0) choose(pointed);
+    if (type === "click" && pointed) choose(drawn.indexOf(pointed));
   }
 
   follow(["file"], () => {
     const file = chosenFile();
     element("districts").hidden = !file;
     group.clearLayers();
-    pointed = -1;
+    halo.clearLayers();
+    pointed = undefined;
     describe();
-    layers = (file?.districts ?? []).map(({ feature }) =>
-      layerOf(feature, renderer)
-        .on({ mousemove: point, mouseout: point, click: point })
-        .addTo(group),
-    );
+    drawn = (file?.districts ?? []).map(({ feature }) => drawnOf(feature, renderer));
+    for (const { layer } of drawn) {
+      layer.on({ mousemove: point, mouseout: point, click: point }).addTo(group);
+    }
   });
   follow(["view", "file", "where", ...READINGS], () => {
-    figures = [];
+    drawn.forEach((one) => (one.figures = undefined));
     paint();
   });
   follow(["district", "colour", "scale"], paint);
@@ -109,7 +124,8 @@ export function showDistricts(map) {
     void keepFresh("districts", period, signal, async (fresh) => {
       const body = await packed;
       const query = { ...timeBounds(), ...valueBounds(), where: state.where };
-      figures = (await aggregate(state.dataset, { body }, query, signal)).map(([all]) => all);
+      const answers = await aggregate(state.dataset, { body }, query, signal);
+      drawn.forEach((one, i) => (one.figures = answers[i]?.[0]));
       paint();
       fresh();
     });
@@ -119,58 +135,5 @@ export function showDistricts(map) {
     go({ file: "", district: "" });
     element("districts-open").focus();
   });
-  return () => (layers.length > 0 ? group.getBounds() : null);
-}
-
-/** @type {(feature: GeoJSON.Feature, renderer: L.Renderer) => L.GeoJSON} */
-export function layerOf(feature, renderer) {
-  const radius = Number(feature.properties?.radius);
-  /** @type {GeoJSON.Feature} */
-  const drawn = { ...feature, geometry: inSteps(feature.geometry) };
-  return L.geoJSON(drawn, {
-    style: { renderer },
-    pointToLayer: (_, centre) => L.circle(centre, { radius, renderer }),
-  });
-}
-
-/**
- * The same geometry, with its edges in the steps that follow the counted ones.
- * @type {(geometry: GeoJSON.Geometry) => GeoJSON.Geometry}
- */
-function inSteps(geometry) {
-  /** @type {(positions: GeoJSON.Position[]) => GeoJSON.Position[]} */
-  const line = (positions) =>
-    straightInDegrees(positions.map(([lng = 0, lat = 0]) => L.latLng(lat, lng))).map(
-      ({ lng, lat }) => [lng, lat],
-    );
-  switch (geometry.type) {
-    case "LineString":
-      return { ...geometry, coordinates: line(geometry.coordinates) };
-    case "MultiLineString":
-    case "Polygon":
-      return { ...geometry, coordinates: geometry.coordinates.map(line) };
-    case "MultiPolygon":
-      return { ...geometry, coordinates: geometry.coordinates.map((rings) => rings.map(line)) };
-    case "GeometryCollection":
-      return { ...geometry, geometries: geometry.geometries.map(inSteps) };
-    default:
-      return geometry;
-  }
-}
-
-/** @type {(district: District, colour: string, chosen: boolean, map: L.Map) => L.PathOptions} */
-function styleOf({ feature }, colour, chosen, map) {
-  const fill = { fillColor: colour, fillOpacity: colour === EMPTY ? 0.25 : 0.85 };
-  const width = 2 * pixels(Number(feature.properties?.radius), map.getCenter().lat, map);
-  if (/Point/.test(feature.geometry.type) && width < SMALLEST_MARK_PIXELS) {
-    return { ...fill, color: chosen ? "#fff" : colour, weight: SMALLEST_MARK_PIXELS - width };
-  }
-  if (!/LineString|Collection/.test(feature.geometry.type)) {
-    return { ...fill, color: chosen ? "#fff" : "#0c1118", weight: chosen ? 3 : 1 };
-  }
-  return {
-    ...fill,
-    color: chosen ? "#fff" : colour,
-    weight: Math.max(width, THINNEST_ROAD_PIXELS),
-  };
+  return () => (drawn.length > 0 ? group.getBounds() : null);
 }

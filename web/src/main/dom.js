@@ -22,10 +22,11 @@ export function setText(target, text) {
 
 /**
  * Setting a field while somebody types in it would move the caret, so an equal text is left alone.
+ * A half-typed one reads as empty, and is not.
  * @type {(id: string, value: string) => void}
  */
 export function setField(id, value) {
-  if (field(id).value !== value) field(id).value = value;
+  if (field(id).value !== value || field(id).validity.badInput) field(id).value = value;
 }
 
 /**

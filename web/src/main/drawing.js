@@ -100,7 +100,11 @@ export function showDrawing(map) {
   surface.addEventListener("keydown", (event) => {
     if (!kind || event.target !== surface) return;
     if (event.key === " ") add(map.getCenter());
-    if (event.key === "Enter") finish();
+    if (event.key === "Enter") {
+      // The sketch already reaches to the middle, so that serves as a last point that is lacking.
+      if (points.length === fewestPoints(kind) - 1) add(map.getCenter());
+      finish();
+    }
     if (event.key === "Backspace" && points.pop()) show();
   });
   addEventListener("keydown", (event) => event.key === "Escape" && kind && take(null));

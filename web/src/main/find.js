@@ -1,7 +1,7 @@
 // Finds when a dataset has readings, and where they are thickest.
 import { grid } from "./api.js";
 import { everywhere, permit } from "./permit.js";
-import { endOf, filledWindows, startOf, written } from "./series.js";
+import { endOf, filledWindows, series, startOf, written } from "./series.js";
 import { state, timeBounds, valueBounds } from "./state.js";
 
 const SIDE = 48;
@@ -31,6 +31,18 @@ export async function findTime(signal) {
   const windows = await filledWindows(await everywhere(), null, signal);
   const [first, last] = [windows[0], windows.at(-1)];
   return first && last ? wholeMinutes(startOf(first), endOf(last)) : null;
+}
+
+/**
+ * The shortest of the usual trailing times that has readings, if any has.
+ * @param {AbortSignal} signal
+ */
+export async function findLiveTime(signal) {
+  for (const range of ["10m", "1h", "24h"]) {
+    const [all] = await series(await everywhere(), { from: `now-${range}`, to: "now" }, signal);
+    if (all?.count) return { range, from: "", to: "" };
+  }
+  return null;
 }
 
 /**

@@ -1,4 +1,5 @@
 // Figures and times as people read them, in the browser's language and zone.
+import { state } from "./state.js";
 
 export const ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
@@ -48,9 +49,10 @@ export function valueRange({ min_value, max_value }) {
 }
 
 /** @param {import("./api.js").Figures} figures */
-export function summary({ count, avg, max }) {
+export function summary({ count, avg, min, max }) {
   if (count === 0) return "no readings";
-  return `average ${figure(avg)} · maximum ${figure(max)} · count ${figure(count)}`;
+  const least = state.colour === "min" ? `minimum ${figure(min)} · ` : "";
+  return `${least}average ${figure(avg)} · maximum ${figure(max)} · count ${figure(count)}`;
 }
 
 /** @param {number} metres */

@@ -2,6 +2,7 @@
 import { Refusal } from "./api.js";
 import { element, setText } from "./dom.js";
 import { clock } from "./format.js";
+import { range, state } from "./state.js";
 
 /** How late an answer may be before the page says so. */
 const GRACE_MILLIS = 4000;
@@ -29,7 +30,7 @@ let trouble = "";
  * @param {string} part
  * @param {number | Promise<number>} period in milliseconds
  * @param {AbortSignal} signal
- * @param {(fresh: () => void) => Promise<void>} task reports each fresh answer
+ * @param {(fresh: (leastRestMillis?: number) => void) => Promise<void>} task reports each fresh answer
  */
 export async function keepFresh(part, period, signal, task) {
   const source = { part, answered: false, dueAt: Date.now(), failure: trouble };
@@ -49,8 +50,9 @@ export async function keepFresh(part, period, signal, task) {
     }
     let restMillis = periodMillis;
     try {
-      await task(() => {
-        Object.assign(source, { answered: true, dueAt: Date.now() + periodMillis, failure: "" });
+      await task((leastRestMillis = 0) => {
+        restMillis = Math.max(periodMillis, leastRestMillis);
+        Object.assign(source, { answered: true, dueAt: Date.now() + restMillis, failure: "" });
         shown.set(part, { at: Date.now(), dueAt: source.dueAt });
         show();
       });
@@ -79,7 +81,9 @@ function show() {
     const since = at ? ` since ${clock(at)}` : "";
     setText(element("stale"), `Not fresh${since}: ${trouble}. Trying again.`);
   }
-  setText(element("freshness"), worst ? "Not fresh" : live ? "Live" : "Updating");
+  const isFixed = state.view === "map" && range() === "between" && state.to !== "";
+  const sound = isFixed ? "Fixed time" : "Live";
+  setText(element("freshness"), worst ? "Not fresh" : live ? sound : "Updating");
 }
 
 setInterval(show, 500);

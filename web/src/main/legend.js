@@ -4,9 +4,11 @@ import { chosenFile } from "./district-file.js";
 import { element, field, setField, setText } from "./dom.js";
 import { rangeEnd, valueRange } from "./format.js";
 import { follow, go, state, valueBounds } from "./state.js";
+import { takeTyped } from "./typed-fields.js";
 
 /** @typedef {import("./api.js").Figures} Figures */
 
+const ENDS = ["scale-low", "scale-high"];
 const TITLES = { avg: "Average", max: "Maximum", min: "Minimum", count: "Readings of" };
 
 /** The ends on the screen, from which a fixed scale starts. */
@@ -38,24 +40,28 @@ export function hideLegend() {
 }
 
 export function showScaleSwitch() {
+  const judge = takeTyped(ENDS, "scale-problem", complaint, () => {
+    if (fixedEnds()) go({ scale: typedEnds().join() });
+  });
   follow(["scale"], () => {
     const fixed = fixedEnds();
     field("scale-fixed").checked = fixed !== null;
     element("legend").classList.toggle("fixed", fixed !== null);
     setField("scale-low", `${fixed?.[0] ?? ""}`);
     setField("scale-high", `${fixed?.[1] ?? ""}`);
-    field("scale-high").setCustomValidity("");
+    judge();
   });
   field("scale-fixed").addEventListener("change", () => {
     go({ scale: field("scale-fixed").checked ? roundedOut(ends).join() : "" });
   });
-  for (const id of ["scale-low", "scale-high"]) {
-    field(id).addEventListener("change", () => {
-      const [low, high] = [field("scale-low").valueAsNumber, field("scale-high").valueAsNumber];
-      field("scale-high").setCustomValidity(low < high ? "" : "This must be above the other end.");
-      if (low < high) go({ scale: `${low},${high}` });
-    });
-  }
+}
+
+const typedEnds = () => ENDS.map((id) => field(id).valueAsNumber);
+
+function complaint() {
+  const [[low = NaN, high = NaN], fixed] = [typedEnds(), fixedEnds()];
+  if (!fixed || low < high) return "";
+  return `The first end must be below the second, so the scale stays from ${fixed.join(" to ")}.`;
 }
 
 /** @param {{low: number, high: number}} ends */

@@ -5,23 +5,19 @@ import { element, field, setText } from "./dom.js";
 import { figure, valueRange } from "./format.js";
 import { keepFresh } from "./freshness.js";
 import { clearChart, regionChart } from "./region-chart.js";
-import { clearSensors, sensorFigures } from "./region-sensors.js";
-import { series } from "./series.js";
+import { restMillisAfter, showSensors, totalsOf } from "./region-sensors.js";
 import { choiceOf, chosenShape, KINDS, NO_REGION, placeOf, sizeOf } from "./shapes.js";
-import {
-  follow,
-  go,
-  LIVE_SECONDS,
-  range,
-  READINGS,
-  state,
-  timeBounds,
-  valueBounds,
-} from "./state.js";
+import { follow, go, LIVE_SECONDS, range, READINGS, state, valueBounds } from "./state.js";
+import { askAgainWithTags } from "./tag-filter.js";
+import { takeTyped } from "./typed-fields.js";
 
 const FIXED_PERIOD_MILLIS = 10_000;
 
 export function showRegionPanel() {
+  const judgeReach = takeTyped(["reach"], "reach-problem", reachComplaint, () => {
+    const shape = chosenShape();
+    if (shape) go(choiceOf({ ...shape, metres: field("reach").valueAsNumber }));
+  });
   follow(["view", ...READINGS, ...KINDS, "where", "file", "district"], (signal) => {
     const [shape, district] = [chosenShape(), chosenDistrict()];
     const region = shape ?? district;
@@ -38,28 +34,23 @@ export function showRegionPanel() {
       .join(" · ");
     element("reach-label").hidden = shape?.kind !== "corridor";
     if (shape?.kind === "corridor") field("reach").value = `${shape.metres}`;
+    judgeReach();
     showRefusal("");
     showFigures(undefined);
     clearChart();
-    clearSensors();
-    const renewal = renewalOf(region, signal);
     const seconds = LIVE_SECONDS.get(range());
     const periodMillis = seconds
       ? 1000 * Math.min(Math.ceil(seconds / 600), 15)
       : FIXED_PERIOD_MILLIS;
-    void keepFresh("region", periodMillis, signal, async (fresh) => {
-      const renew = await renewal;
-      showRefusal(await renew().then(() => "", causeIfForbidden));
-      fresh();
+    askAgainWithTags(signal, (asking) => {
+      const renewal = renewalOf(region, asking);
+      void keepFresh("region", periodMillis, asking, async (fresh) => {
+        const renew = await renewal;
+        fresh(await renew().catch(showIfForbidden));
+      });
     });
   });
 
-  field("reach").addEventListener("change", () => {
-    const shape = chosenShape();
-    if (shape && field("reach").reportValidity()) {
-      go(choiceOf({ ...shape, metres: field("reach").valueAsNumber }));
-    }
-  });
   element("region-close").addEventListener("click", () => {
     const shape = chosenShape();
     go(NO_REGION);
@@ -76,18 +67,28 @@ async function renewalOf(region, signal) {
   const outline =
     "kind" in region ? await placeOf(region) : { body: await geoJsonBody([region.feature]) };
   const place = { ...outline, query: { ...outline.query, where: state.where } };
-  const [showSensors, showChart] = [sensorFigures(place, signal), regionChart(place, signal)];
+  const [askTotal, showChart] = [totalsOf(place, signal), regionChart(place, signal)];
   return async () => {
-    const [total] = await series(place, timeBounds(), signal);
+    const total = await askTotal();
+    showRefusal("");
     showFigures(total);
-    if (total) await Promise.all([showChart(total), showSensors(total)]);
+    if (total) await showChart(total);
+    return restMillisAfter(total);
   };
 }
 
 /** @param {unknown} error */
-function causeIfForbidden(error) {
-  if (error instanceof Refusal && error.status === 403) return error.message;
-  throw error;
+function showIfForbidden(error) {
+  if (!(error instanceof Refusal && error.status === 403)) throw error;
+  showRefusal(error.message);
+  return 0;
+}
+
+function reachComplaint() {
+  const shape = chosenShape();
+  const isInForce = field("reach").valueAsNumber === shape?.metres;
+  if (shape?.kind !== "corridor" || isInForce || field("reach").validity.valid) return "";
+  return `The width must be 1 or more, so it stays at ${shape.metres} m.`;
 }
 
 /**
@@ -104,4 +105,5 @@ function showFigures(window) {
   for (const name of /** @type {const} */ (["count", "avg", "max"])) {
     element(`region-${name}`).textContent = figure(window?.[name] ?? null);
   }
+  showSensors(window);
 }

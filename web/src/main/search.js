@@ -1,6 +1,6 @@
 // Chooses where to look while the URL names no place: at the start, and for "Find data".
 import { element } from "./dom.js";
-import { findPlace, findTime } from "./find.js";
+import { findLiveTime, findPlace, findTime } from "./find.js";
 import { keepFresh } from "./freshness.js";
 import { areaNear } from "./permit.js";
 import { follow, go, range, READINGS, state, update } from "./state.js";
@@ -32,7 +32,10 @@ export function showSearch(moveTo, districtBounds) {
     if (districts) return moveTo(districts);
     const found = await findPlace(signal);
     if (!found && (asked || !state.range)) {
-      const time = range() === "between" ? await findTime(signal) : { range: "all" };
+      const time =
+        range() === "between"
+          ? ((await findLiveTime(signal)) ?? (await findTime(signal)))
+          : { range: "all" };
       if (time) {
         update(time);
         foundTime = chosenTime();

@@ -20,6 +20,24 @@ const DIRECTIONS = [
 /** @type {Tags} Those of the chosen dataset. */
 let declared = {};
 
+const changes = new EventTarget();
+
+/**
+ * Runs a task now, and again whenever the dataset's tags change, as when they are first listed.
+ * @param {AbortSignal} signal
+ * @param {(signal: AbortSignal) => void} task its signal also ends with the next run
+ */
+export function askAgainWithTags(signal, task) {
+  let run = new AbortController();
+  const start = () => {
+    run.abort();
+    run = new AbortController();
+    task(AbortSignal.any([signal, run.signal]));
+  };
+  changes.addEventListener("change", start, { signal });
+  start();
+}
+
 export const hasTags = () => Object.keys(declared).length > 0;
 
 /** @param {Tags} tags */
@@ -28,6 +46,7 @@ export function offerTags(tags) {
   declared = tags;
   element("tags").replaceChildren();
   show();
+  changes.dispatchEvent(new Event("change"));
 }
 
 /**

@@ -59,14 +59,96 @@ const ranks = (page, names) =>
     return (await page.locator("#ranking .name").allTextContents()).join() === names.join();
   });
 
-/** @type {(page: Page, at: [number, number]) => Promise<number>} */
-const redAt = (page, at) =>
+/** @type {(page: Page, at: [number, number]) => Promise<number[]>} Red, green and blue. */
+const colourAt = (page, at) =>
   page.locator("#map canvas").evaluate((/** @type {HTMLCanvasElement} */ canvas, [x, y]) => {
     const { left, top } = canvas.getBoundingClientRect();
-    return canvas.getContext("2d")?.getImageData(x - left, y - top, 1, 1).data[0] ?? NaN;
+    return [...(canvas.getContext("2d")?.getImageData(x - left, y - top, 1, 1).data ?? [])];
   }, at);
 
+/** @type {(page: Page, at: [number, number]) => Promise<number>} */
+const redAt = async (page, at) => (await colourAt(page, at))[0] ?? NaN;
+
+/** @param {object[]} features */
+const collection = (features) => JSON.stringify({ type: "FeatureCollection", features });
+
+/** @type {(id: string, where: string, geometry: object) => object} As in the manual's routing. */
+const directed = (id, where, geometry) => ({
+  type: "Feature",
+  id,
+  properties: { radius: 15, where },
+  geometry,
+});
+
+/** @param {number[]} latitudes */
+const along = (...latitudes) => ({
+  type: "LineString",
+  coordinates: latitudes.map((lat) => [10.005, lat]),
+});
+
+/** @param {string} dataset It gets a northbound jam and a free way south. */
+const jamOneWay = (dataset) =>
+  writeTagged(
+    dataset,
+    ["a,12,0,car", "b,109,180,car"].map((row) => `${row},${Date.now() - 1000},50.005,10.005\n`),
+  );
+
 export function testDistricts() {
+  const point = { type: "Point", coordinates: [10.005, 50.005] };
+  for (const [i, [kind, jammed, free]] of /** @type {const} */ ([
+    ["one line", along(50, 50.01), along(50, 50.01)],
+    ["a line and its reverse", along(50, 50.01), along(50.01, 50)],
+    ["a part of a line", along(50.004, 50.006), along(50, 50.01)],
+    ["one point", point, point],
+    ["one area", square(10), square(10)],
+    ["a line in an area", along(50, 50.01), square(10)],
+  ]).entries()) {
+    pageTest(`a jam shows where features share ${kind}, whichever is chosen`, async (visit) => {
+      await jamOneWay(`shared${i}`);
+      const page = await visit(`${url}/#dataset=shared${i}&scale=12,109`);
+      await drop(
+        page,
+        collection([
+          directed("north", "heading:315..45", jammed),
+          directed("south", "heading:135..225", free),
+          directed("east", "heading:45..135", free),
+        ]),
+      );
+      await shows(page, "#ranking", "109");
+      const middle = await pixel(page, 50.005, 10.005);
+      const isRed = async () => {
+        const [red = 0, green = 0] = await colourAt(page, middle);
+        return red > 200 && green < 90;
+      };
+      await eventually("the jam shows", isRed);
+      await page.click("#ranking li:nth-child(2) button");
+      await shows(page, "#region-avg", "109");
+      await page.evaluate(() => new Promise(requestAnimationFrame));
+      assert.ok(await isRed());
+    });
+  }
+
+  pageTest("roads are named by their ids, and a line tells of both its ways", async (visit) => {
+    await jamOneWay("named");
+    const page = await visit(`${url}/#dataset=named`);
+    await drop(
+      page,
+      collection([
+        directed("north", "heading:315..45", along(50, 50.01)),
+        directed("south", "heading:135..225", along(50.01, 50)),
+        directed("street", "heading:315..45", along(50.02, 50.03)),
+      ]),
+    );
+    await ranks(page, [
+      "north (heading:315..45)",
+      "south (heading:135..225)",
+      "street (heading:315..45)",
+    ]);
+    await shows(page, "#ranking", "109");
+    await page.mouse.move(...(await pixel(page, 50.005, 10.005)));
+    await shows(page, ".leaflet-tooltip", /^north.*average 12 .*south.*average 109 [^s]*$/);
+  });
+
   pageTest("a radius of 0 is not called missing", async (visit) => {
     await write("spots", `a,${Date.now() - 1000},50,10,20\n`);
     const page = await visit(`${url}/#dataset=spots`);

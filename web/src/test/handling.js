@@ -1,6 +1,7 @@
 // Back, phones and screen readers.
 import assert from "node:assert/strict";
-import { BERLIN, elsewhereUrl, pageTest, pixel, shows, url, write } from "./site.js";
+import { drop } from "./districts.js";
+import { BERLIN, elsewhereUrl, pageTest, pixel, shows, url, write, writeTagged } from "./site.js";
 
 export function testHandling() {
   pageTest("it fits a phone", async (visit) => {
@@ -10,6 +11,40 @@ export function testHandling() {
       await page.click(`#tab-${view}`);
       assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 360);
     }
+  });
+
+  pageTest("on a phone no filter is cut off", async (visit) => {
+    await writeTagged("motorway_speeds", [`a,12,0,truck,${Date.now() - 1000},50,10\n`]);
+    const page = await visit(`${url}/#dataset=motorway_speeds&values=3,130&where=class:truck`, {
+      viewport: { width: 390, height: 800 },
+    });
+    const name = "Bundesautobahn 7 between Kassel and Göttingen";
+    const geometry = { type: "Point", coordinates: [10, 50] };
+    const properties = { name, where: "heading:315..45" };
+    await drop(page, JSON.stringify({ type: "Feature", properties, geometry }));
+    await shows(page, "#ranking", "1 reading");
+    await page.mouse.move(...(await pixel(page, 50, 10)));
+    await shows(page, ".leaflet-tooltip", name);
+    for (const part of ["#controls-open", "#legend-title", "#ranking .name", ".leaflet-tooltip"]) {
+      const cut = await page.locator(part).evaluate((whole) =>
+        [whole, ...whole.querySelectorAll("*")].some((piece) => {
+          const { left, right } = piece.getBoundingClientRect();
+          return left < 0 || right > innerWidth || piece.scrollWidth > piece.clientWidth;
+        }),
+      );
+      assert.ok(!cut, part);
+    }
+  });
+
+  pageTest("a cell's minimum can be read", async (visit) => {
+    await write(
+      "lows",
+      [7, 42].map((low) => `car${low},${Date.now() - 1000},50,10,${low}\n`).join(""),
+    );
+    const page = await visit(`${url}/#dataset=lows&map=12,50,10&colour=min`);
+    await shows(page, "#legend-low", "7");
+    await page.mouse.move(...(await pixel(page, 50, 10)));
+    await shows(page, ".leaflet-tooltip", "minimum 7");
   });
 
   pageTest("Back undoes each step, and none that the page took by itself", async (visit) => {

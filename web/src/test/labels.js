@@ -17,7 +17,7 @@ async function tagged(dataset) {
   return `${url}/#dataset=${dataset}&range=1h&map=13,50,10&circle=10,50,500`;
 }
 
-/** @param {string} [where] */
+/** @param {unknown} [where] */
 const road = (where) =>
   JSON.stringify({
     type: "Feature",
@@ -69,6 +69,92 @@ export function testLabels() {
     await shows(page, "#problem", "class=truck");
     await drop(page, road("class:truck"));
     await shows(page, "#ranking", "Main (class:truck)2 readings50");
+  });
+
+  pageTest("a feature's filter that is no text is refused, not dropped", async (visit) => {
+    const page = await visit(await tagged("objects"));
+    for (const where of [{ class: "truck" }, ["class:truck"], true]) {
+      await drop(page, road(where));
+      await shows(page, "#problem", "the feature at index 0");
+      assert.ok(await page.isHidden("#districts"));
+      await page.click("#problem-close");
+    }
+  });
+
+  pageTest("a complaint stays for as long as its fields are not in force", async (visit) => {
+    const [from, to] = [-1, 1].map((hours) => new Date(Date.now() + hours * 3.6e6).toISOString());
+    const link = await tagged("refused");
+    const page = await visit(link.replace("1h", `between&from=${from}&to=${to}`));
+    await shows(page, "#region-count", /^4$/);
+    await page.fill("#from", "2999-01-01T00:00");
+    await page.check("#filter");
+    await shows(page, "#region-size", "values from 3");
+    assert.match(await page.innerText("#controls"), /To is before From/);
+    await page.fill("#max-value", "1");
+    await page.press("#max-value", "Tab");
+    assert.match(await page.innerText("#controls"), /To is before From.*above the second/s);
+    await page.fill("#from", "2020-01-01T00:00");
+    assert.doesNotMatch(await page.innerText("#controls"), /before From/);
+    assert.match(await page.innerText("#controls"), /above the second/);
+    await page.uncheck("#filter");
+    assert.doesNotMatch(await page.innerText("#controls"), /stays as it was/);
+  });
+
+  pageTest("half a time or half a number is not taken for none", async (visit) => {
+    const time = "between&from=2020-01-01T00:00:00Z&to=2020-01-02T00:00:00Z&values=3,";
+    const page = await visit((await tagged("halves")).replace("1h", time));
+    await shows(page, "#region-count", /^0$/);
+    await page.press("#to", "Backspace");
+    await page.press("#max-value", "-");
+    await page.press("#max-value", "Tab");
+    assert.equal(linked(page, "to"), "2020-01-02T00:00:00Z");
+    assert.match(await page.innerText("#controls"), /time is incomplete.*no number/s);
+  });
+
+  pageTest("a link's time that no field can show is written out", async (visit) => {
+    const page = await visit((await tagged("relative")).replace("1h", "between&from=now-5m"));
+    await shows(page, "#region-count", /^4$/);
+    assert.match(await page.innerText("#controls"), /From is now-5m/);
+  });
+
+  pageTest("a refused scale or width says that the old one holds", async (visit) => {
+    const link = (await tagged("scales")).replace(/circle=.*/, "corridor=50,9.99,50,10.01,50");
+    const page = await visit(`${link}&scale=0,130`);
+    await page.fill("#scale-low", "200");
+    await page.press("#scale-low", "Tab");
+    await page.check("#filter");
+    await shows(page, "#legend-title", "values from 3");
+    assert.match(await page.innerText("#legend"), /scale stays from 0 to 130/);
+    await page.fill("#reach", "0");
+    await page.press("#reach", "Tab");
+    assert.match(await page.innerText("#region"), /stays at 50 m/);
+  });
+
+  pageTest("a region's figures are all of one answer", async (visit) => {
+    const link = await tagged("together");
+    const page = await visit("about:blank");
+    await page.clock.setFixedTime(Date.now());
+    await page.goto(link.replace("1h", "10m"));
+    await shows(page, "#region-median", /^20$/);
+    await writeTagged(
+      "together",
+      ["a", "b", "c", "d"].map((car) => `${car},1000,0,car,${Date.now()},50,10\n`),
+    );
+    await shows(page, "#region-max", "1,000");
+    assert.equal(await page.textContent("#region-median"), "510");
+  });
+
+  pageTest("sensors come as soon as a dataset is known to have tags", async (visit) => {
+    const link = (await tagged("listed")).replace("1h", "between&from=2020-01-01T00:00:00Z");
+    const page = await visit("about:blank");
+    await page.clock.install();
+    await page.clock.pauseAt(Date.now() + 60_000);
+    await page.route("**/v1/datasets", async (route) => {
+      await shows(page, "#region-count", /^4$/);
+      await route.continue();
+    });
+    await page.goto(link);
+    await shows(page, "#region-sensors", /^4$/);
   });
 
   pageTest("sensors never outnumber the readings beside them", async (visit) => {

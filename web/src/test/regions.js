@@ -46,7 +46,7 @@ export function testRegions() {
   pageTest("a district's long edge is drawn where the nodes count it", async (visit) => {
     const page = await visit(`${url}/#map=5,50,10`);
     const drawn = await page.evaluate(async (path) => {
-      /** @type {typeof import("../main/districts.js")} */
+      /** @type {typeof import("../main/district-layers.js")} */
       const { layerOf } = await import(path);
       const ring = JSON.parse("[[0, 40], [20, 60], [20, 40], [0, 40]]");
       /** @type {GeoJSON.Geometry} */
@@ -55,7 +55,7 @@ export function testRegions() {
       const geometry = { type: "GeometryCollection", geometries: [polygons] };
       const layer = layerOf({ type: "Feature", properties: {}, geometry }, L.canvas());
       return JSON.stringify(layer.toGeoJSON());
-    }, "/page/districts.js");
+    }, "/page/district-layers.js");
     assert.match(drawn, /\[10,50\]/);
   });
 
@@ -113,6 +113,20 @@ export function testRegions() {
     await page.keyboard.press("Escape");
     assert.ok(await page.isHidden("#hint"));
   });
+
+  for (const kind of ["box", "circle", "corridor"]) {
+    pageTest(`Space, the arrows and Enter draw a ${kind}`, async (visit) => {
+      const page = await visit(`${url}/#dataset=speed&map=13,50,10`);
+      await page.press(`#draw-${kind}`, "Enter");
+      await page.keyboard.press("Space");
+      await page.keyboard.press("ArrowUp");
+      await page.waitForURL(/map=13,50\.008/);
+      await page.keyboard.press("ArrowRight");
+      await page.waitForURL(/,10\.01/);
+      await page.keyboard.press("Enter");
+      assert.notEqual(linked(page, kind), "");
+    });
+  }
 
   pageTest("the filter leaves parked cars out of the map and the region", async (visit) => {
     const now = Date.now() - 1000;

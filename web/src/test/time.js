@@ -72,6 +72,23 @@ export function testTime() {
     await page.waitForURL(/range=all.*map=/);
   });
 
+  pageTest(
+    "a past time is not called live, and Find data leaves it for live data",
+    async (visit) => {
+      await write("trams", town(Date.parse("2016-05-30T12:00:30Z"), 30.27, -97.74));
+      await write("taxis", town(Date.now() - 60_000, 48.1, 11.5));
+      const hour = "range=between&from=2016-05-30T12:00:00Z&to=2016-05-30T13:00:00Z";
+      const page = await visit(`${url}/#dataset=trams&${hour}`);
+      await shows(page, "#legend", "trams");
+      await shows(page, "body.fresh #freshness", "Fixed time");
+      await page.selectOption("#dataset", "taxis");
+      await page.click("#find");
+      await page.waitForURL(/map=[\d.]+,48\.1/);
+      assert.match(page.url(), /range=10m&map=/);
+      await shows(page, "#freshness", "Live");
+    },
+  );
+
   pageTest("a later time can be typed from left to right", async (visit) => {
     await write("typed", `a,${Date.parse("2024-01-01T14:30:00Z")},50,10,1\n`);
     const hour = "range=between&from=2024-01-01T08:00:00Z&to=2024-01-01T09:00:00Z";
