@@ -8,7 +8,7 @@
 
 **Fix.** If any attempt may count, a write that ends on a passing 4xx, such as 429, fails with status 0, and the refusal as its cause. It is still transient.
 
-**What is left.** A lasting refusal, such as 400, 403 or 413, keeps its status. Status 0 would tell programs to try again, and the batching writer and the Kafka ingest act on 413 and 403.
-A fix needs a new method on the exception. `aWriteThatMayBeStoredDoesNotFailWith403` is expected to fail.
+**A lasting refusal,** such as 400, 403 or 413, kept its status at first, since status 0 would tell programs to try again, and the batching writer and the Kafka ingest act on 413 and 403.
+It now has status 0 too. `lastStatus()` gives the refusal, and `isTransient()` follows that (`aWriteThatMayBeStoredDoesNotFailWith403`).
 
 **Test.** `GridfoldTest.aWriteThatAnEarlierAttemptMayHaveStoredDoesNotFailWith429`. The client threw 429 without the fix.

@@ -1,5 +1,7 @@
 # A failed deletion took later readings
 
+0.6.0 replaced this fix: [a deletion yields to writes](../a-deletion-yields-to-writes.md).
+
 **Found by** an independent test of the stated limits, on real nodes.
 
 **How it showed.** `delete` exited with 1 at a paused node, which ran it on waking and took 500 later readings.

@@ -6,11 +6,11 @@
 
 **Cause.** A bound is rounded down to its millisecond, as a reading's time is.
 
-**Fix, in part.** A time that ends in `.999999` or more nines stands for the next second, as `from` and as `to`. So ranges that meet still count each reading once.
+**A first fix** let a time that ends in six nines stand for the next second. Other fine bounds stayed wrong.
 
-**Still open** for other fine bounds (`fine-bound-misses-a-reading`). Readings sent at `.123000` and `.123500` are stored alike, and a bound of `.123500` should part them, so no rounding is right for both.
-Rounding up would make `from=t` miss the reading that was sent with `t`, as when a program asks from its table's first time. That works in 0.5.0. Rounding outwards would count a reading in both of two ranges that meet.
+**Fix.** Both bounds are rounded up. `from <= time < to` is then exactly true of the stored times, as a scan of an export finds, and ranges that meet count each reading once.
 
-**Cost.** `from=t` misses a reading that was sent with `t` if that ends in six nines.
+**What no rule can do.** Readings sent at `.123000` and `.123500` are stored alike, so a bound of `.123500` cannot part them. `from=t` now misses a reading that was sent with the fine time `t`, since that was stored earlier.
+Rounding outwards would count a reading in both of two ranges that meet, and a 400 would refuse every `datetime.now().isoformat()`.
 
-**Tests.** `CalendarTest.theEndOfADayLiesAfterItsLastMillisecond`, and `end-of-day-misses-a-reading`. `aRangeFromTheFineTimeThatAReadingWasSentWithHoldsIt` guards against rounding up.
+**Tests.** `CalendarTest.aFineBoundPartsTheStoredTimesExactly`, `end-of-day-misses-a-reading` and `fine-bound-misses-a-reading`.

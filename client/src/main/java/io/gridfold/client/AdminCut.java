@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The cut of the newest admin command that a reply has named. Each attempt carries it, so a node
- * refuses one that was held up past a later command or, if it drops readings, for over 5 seconds.
+ * refuses one that was held up past a later command or, if it drops readings, past a later write.
  * Thread-safe.
  */
 final class AdminCut {

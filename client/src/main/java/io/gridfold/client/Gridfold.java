@@ -121,7 +121,8 @@ public final class Gridfold {
   /**
    * Any call of the HTTP API that replies with JSON. A GET is hedged and retried. Another method
    * reaches one node at most, so after a transient failure it may or may not have taken effect. One
-   * that drops readings takes none that were acknowledged over 5 seconds after that failure.
+   * that drops readings takes none that were acknowledged after that failure. It also voids itself
+   * before it fails, or else has status 0 and says that it is in doubt.
    */
   public JsonNode request(String method, String path, @Nullable String jsonBody) {
     return prepare(method, path, jsonBody).get();

@@ -53,9 +53,16 @@ final class Json {
   }
 
   static String errorMessage(int status, byte[] reply) {
-    String otherwise = "HTTP status " + status;
+    return ofError(reply, "message", "HTTP status " + status);
+  }
+
+  static String errorCode(byte[] reply) {
+    return ofError(reply, "code", "");
+  }
+
+  private static String ofError(byte[] reply, String member, String otherwise) {
     try {
-      return MAPPER.readTree(reply).path("error").path("message").asString(otherwise);
+      return MAPPER.readTree(reply).path("error").path(member).asString(otherwise);
     } catch (JacksonException e) {
       return otherwise;
     }

@@ -40,12 +40,20 @@ record Transport(
 
     static final Request READINESS = get("/readyz", false);
 
+    static final Request VOID = new Request("POST", "/v1/commands/void", "", new byte[0], false);
+
     Request(String method, String path, String contentType, byte[] body, boolean streamed) {
       this(method, path, contentType, body, streamed, null, false);
     }
 
     Request about(Homes.Place newPlace, boolean asks) {
       return new Request(method, path, contentType, body, streamed, newPlace, asks);
+    }
+
+    boolean mayDropReadings() {
+      return (method + " " + path)
+          .matches(
+              "(DELETE /v1/datasets/[^/?]+|PUT /v1/datasets/[^/?]+/retention|POST /v1/loss/accept)(\\?.*)?");
     }
 
     boolean isExport() {

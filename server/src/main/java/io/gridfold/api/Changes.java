@@ -35,7 +35,7 @@ public interface Changes {
     return declare(dataset, tags, 0);
   }
 
-  /** The same, with a retention from its first cut. One that exists keeps its own. */
+  /** The same, with a retention from its first cut. One that exists with another is a conflict. */
   CompletableFuture<Long> declare(String dataset, Tags tags, long retentionMillis);
 
   /**
@@ -49,12 +49,12 @@ public interface Changes {
     return create(dataset, 0);
   }
 
-  /** The same, with a retention from its first cut. One that exists keeps its own. */
+  /** The same, with a retention from its first cut. One that exists with another is a conflict. */
   CompletableFuture<Long> create(String dataset, long retentionMillis);
 
   /**
    * Records a restore's step, and gives a cut that shows it. The retention is for a dataset that it
-   * creates. Until every node is upgraded it does nothing.
+   * creates.
    */
   CompletableFuture<Long> restore(String dataset, RestoreStep step, long retentionMillis);
 

@@ -12,6 +12,8 @@ public sealed class Refusal extends RuntimeException {
     TOO_LARGE,
     /** It was sent before an admin command that it might undo. Nothing was stored. */
     OUTDATED,
+    /** The dataset exists, with another retention than the request would give it. */
+    CONFLICT,
     /** It would drop readings of a dataset that a command has named since it was decided on. */
     OVERTAKEN,
     /** It would drop readings, and does not name the admin cut that it is meant for. */

@@ -14,14 +14,6 @@ public record Sending(long adminCut, long connectionCut, long meantAtCut) {
     return new Sending(adminCut, Changes.ANY_ADMIN_CUT, Changes.ANY_ADMIN_CUT);
   }
 
-  /**
-   * Whether it may drop readings only within seconds of its admin cut. Such a client can safely
-   * send it again with a newer one.
-   */
-  public boolean expires() {
-    return meantAtCut != Changes.ANY_ADMIN_CUT;
-  }
-
   public boolean namesCut() {
     return adminCut != Changes.ANY_ADMIN_CUT;
   }

@@ -224,6 +224,10 @@ record AdminEndpoints(Service service) {
                 : failure));
   }
 
+  void voidEarlierCommands(Exchange exchange) {
+    replyCut(exchange, "void the commands that are on their way", service.voidEarlierCommands());
+  }
+
   void bootstrap(Exchange exchange, Parameters parameters) {
     List<String> replaced =
         parameters.get("replace") instanceof String ids ? List.of(ids.split(",", -1)) : List.of();

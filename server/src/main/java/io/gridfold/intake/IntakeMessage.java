@@ -140,4 +140,7 @@ public sealed interface IntakeMessage extends Message {
       return chunks.stream().mapToInt(StoreChunk::bulkBytes).sum();
     }
   }
+
+  /** A command waits to drop readings of these datasets. Only its progress rests on this. */
+  record PauseWrites(List<Integer> datasets) implements IntakeMessage {}
 }

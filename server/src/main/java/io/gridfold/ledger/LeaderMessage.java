@@ -39,9 +39,6 @@ public sealed interface LeaderMessage extends Message {
     }
   }
 
-  /** A command that drops readings, and that expires even if nothing is written after its cut. */
-  record Expiring(AdminCommand command) implements LeaderMessage {}
-
   /** Where the rows of a dataset's first large write lie, which waits for a layer drawn by them. */
   record FirstPlaces(int dataset, List<AdminCommand.Place> places) implements LeaderMessage {
     public static final int FOR_A_TILE = 40;
@@ -72,8 +69,8 @@ public sealed interface LeaderMessage extends Message {
 
   /**
    * A change that a client wants. It is void once any command has run after {@code seenCut}, so a
-   * delayed copy cannot undo a later one. One that drops readings also expires some seconds after
-   * that cut, if a write that it would reach has come since.
+   * delayed copy cannot undo a later one. One that drops readings is void too if a write that it
+   * would reach has come since that cut.
    *
    * @param name of the dataset or the node, or the id of the loss
    * @param tags for a declaration, the text of those wanted; for a claim, the quantity; for a
@@ -102,7 +99,9 @@ public sealed interface LeaderMessage extends Message {
       ACCEPT_LOSS,
       CLAIM_QUANTITY,
       BEGIN_RESTORE,
-      REPORT_RESTORE
+      REPORT_RESTORE,
+      /** Changes nothing, and so only voids the commands that are still on their way. */
+      VOID
     }
 
     public RestoreStep restoreStep() {

@@ -341,6 +341,12 @@ public final class MemoryService implements Service {
   }
 
   @Override
+  public CompletableFuture<Long> voidEarlierCommands() {
+    calls.add("void");
+    return answer(() -> ++cut);
+  }
+
+  @Override
   public CompletableFuture<LostReadings> loss() {
     List<Double> world = List.of(-180.0, -90.0, 180.0, 90.0);
     var writes = new LostReadings.Writes(5, 200, 3, 4, 1_000, 2_000);

@@ -59,6 +59,7 @@ class OpenApiTest {
       beginRestore|times=1-2&source=a|{}
       noteOrigin|id=1&origin=a|
       endRestore||
+      voidCommands||
       bootstrap||
       drain||
       cancelDrain||

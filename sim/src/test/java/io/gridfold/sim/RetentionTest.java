@@ -105,6 +105,19 @@ class RetentionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {300_000, 3_600_000})
+  void afterAJumpOfOverAnHourTheHorizonKeepsToTheTrueTime(long retentionMillis) {
+    retain(retentionMillis);
+    skewAllClocks(2 * 3_600_000);
+    world.runFor(200 * SECONDS);
+    long earlyMillis = horizon() - (world.nowMillis() - retentionMillis);
+    assertTrue(earlyMillis <= 0 && earlyMillis > -45_000, earlyMillis + " ms early");
+    assertTrue(lags());
+    retain(retentionMillis);
+    assertFalse(lags());
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {60_000, 30 * DAY})
   void aJumpOfAllClocksMakesNoLeapAfterTheHorizonHasStoodStill(long retentionMillis) {
     retain(retentionMillis);

@@ -10,7 +10,10 @@ import tools.jackson.databind.JsonNode;
 
 /** What an operator does to a running cluster, recorded. Any thread may call it. */
 public record Operator(Api api, History history) {
-  /** Another command came first. The reply has its admin cut, with which this one is sent again. */
+  /**
+   * A write or another command came first. The reply has its admin cut, with which this one is sent
+   * again.
+   */
   private static final int OUTDATED = 409;
 
   /** Sets the retention, or with 0 turns it off, and says whether that worked. */
@@ -22,7 +25,7 @@ public record Operator(Api api, History history) {
             .PUT(BodyPublishers.ofString(body));
     Call call = api.json(node, request).call();
     history.add(new Event.Retain(call, dataset, seconds * 1_000L));
-    return call.status() == OUTDATED ? retain(node, dataset, seconds) : call.ok();
+    return call.status() == OUTDATED ? retain(node, dataset, seconds) : settled(node, call).ok();
   }
 
   /** Declares the two {@link Tags}, and says whether that worked. */
@@ -39,7 +42,15 @@ public record Operator(Api api, History history) {
   Call delete(Target node, String dataset) {
     Call call = api.json(node, api.destructive(node, "/v1/datasets/" + dataset).DELETE()).call();
     history.add(new Event.Delete(call, dataset));
-    return call.status() == OUTDATED ? delete(node, dataset) : call;
+    return call.status() == OUTDATED ? delete(node, dataset) : settled(node, call);
+  }
+
+  /** Voids a request that is in doubt, as the commands do. */
+  private Call settled(Target node, Call call) {
+    if (!call.ok() && !call.refused()) {
+      var _ = api.json(node, api.request(node, "/v1/commands/void").POST(BodyPublishers.noBody()));
+    }
+    return call;
   }
 
   public boolean drain(Target node, String name) {

@@ -36,8 +36,7 @@ public final class AcceptLossCommand implements Callable<Integer> {
     confirmation.require(
         "This gives them up for good, even if a copy comes back. Answers will lack them until you send them again.");
     JsonNode reply =
-        Expiry.outlast(() ->
-            client.request("POST", "/v1/loss/accept?id=" + loss.required("id").asLong(), null));
+        client.request("POST", "/v1/loss/accept?id=" + loss.required("id").asLong(), null);
     System.out.printf("Accepted the loss at cut %s.%n", reply.get("cut"));
     return 0;
   }

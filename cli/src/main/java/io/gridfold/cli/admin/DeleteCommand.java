@@ -36,7 +36,7 @@ public final class DeleteCommand implements Callable<Integer> {
         "This deletes %s and %s in it, for good.%s"
             .formatted(dataset, atRisk.inWords(), retention));
 
-    JsonNode reply = Expiry.outlast(deletion);
+    JsonNode reply = deletion.get();
     System.out.printf("Deleted %s at cut %s.%n", dataset, reply.get("cut"));
     return 0;
   }

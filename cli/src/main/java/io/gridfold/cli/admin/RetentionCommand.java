@@ -42,7 +42,7 @@ public final class RetentionCommand implements Callable<Integer> {
                 .formatted(atRisk.inWords(), dataset, retention));
       }
     }
-    long cut = Expiry.outlast(change).path("cut").asLong();
+    long cut = change.get().path("cut").asLong();
     System.out.printf("From cut %d, %s keeps readings for %s.%n", cut, dataset, retention);
     return 0;
   }

@@ -9,9 +9,9 @@ import io.gridfold.control.placement.Draft;
 import io.gridfold.control.placement.Placement;
 import io.gridfold.control.placement.Policy;
 import io.gridfold.env.NodeId;
+import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.ledger.cut.Losses;
 import io.gridfold.ledger.map.ClusterMap;
@@ -22,11 +22,10 @@ import io.gridfold.ledger.map.Quantities;
 import io.gridfold.ledger.map.RestoreNote;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Tags;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,29 +36,17 @@ import org.jspecify.annotations.Nullable;
 public final class CommandRunner implements Policy {
   private final Context context;
   private final LastHeartbeats heartbeats;
-  private final RecentCuts recentCuts;
-  private final Map<String, AdminCommand> commands = new LinkedHashMap<>();
 
-  /** Those of them that came as {@link LeaderMessage.Expiring}. */
-  private final Set<AdminCommand> expiring = new HashSet<>();
+  private final Map<String, AdminCommand> commands = new LinkedHashMap<>();
 
   public CommandRunner(Context context, LastHeartbeats heartbeats) {
     this.context = context;
     this.heartbeats = heartbeats;
-    recentCuts = new RecentCuts(context);
   }
 
-  /** Call it before each entry is planned, by whichever policy. */
-  public void beforePlan() {
-    recentCuts.noteNext();
-  }
-
-  public void onCommand(AdminCommand command, boolean alwaysExpires) {
+  public void onCommand(AdminCommand command) {
     if (command.seenCut() >= context.map().header().commandCut()) {
       commands.put(command.name(), command);
-      if (alwaysExpires) {
-        expiring.add(command);
-      }
     }
   }
 
@@ -68,20 +55,21 @@ public final class CommandRunner implements Policy {
     // It gets an entry of its own, since other commands may change its tiles.
     var loss = new LossAcceptance(context, heartbeats);
     commands.values().removeIf(command -> command.seenCut() < draft.commandCut);
-    if (commands
-        .values()
-        .removeIf(command ->
-            AdminCommands.obstacle(command, context.view()) != null || hasExpired(command))) {
-      // That voids it and all earlier ones, and gives a client who still waits a recent cut to
-      // name.
-      draft.commandCut = draft.cut;
+    for (AdminCommand command : List.copyOf(commands.values())) {
+      if (command.kind() == AdminCommand.Kind.VOID
+          || AdminCommands.obstacle(command, context.view()) != null
+          || yieldsToWrites(command)) {
+        // Its entry voids it and all earlier ones, and gives a client who still waits a newer cut.
+        commands.remove(command.name());
+        draft.commandCut = draft.cut;
+      }
     }
     commands
         .values()
         .removeIf(command ->
             command.kind() == AdminCommand.Kind.ACCEPT_LOSS
                 && (commands.size() > 1 || !loss.isCertain()));
-    expiring.clear();
+
     Clocks clocks = Clocks.read(context, heartbeats);
     // Its sender repeats it, by when a new leader will have heard the clocks.
     commands
@@ -128,6 +116,7 @@ public final class CommandRunner implements Policy {
           draft.map.tiling(id).shapes().forEach(shape -> draft.removedTiles.add(shape.tile()));
         }
         case ACCEPT_LOSS -> loss.accept(draft, placement);
+        case VOID -> {}
         case DRAIN, CANCEL_DRAIN -> {
           // One at a time, since each was checked against the nodes that were staying before it.
           NodeInfo node = placement.info(new NodeId(command.name()));
@@ -143,11 +132,19 @@ public final class CommandRunner implements Policy {
     commands.clear();
   }
 
-  /** Its client may have given up, and must not lose the readings that were acknowledged since. */
-  private boolean hasExpired(AdminCommand command) {
-    return AdminCommands.dropsReadings(command, context.map())
-        && !recentCuts.has(command.seenCut())
-        && (expiring.contains(command) || mayReachLaterWrites(command));
+  /**
+   * Its client may have given up, and must not lose the readings that were acknowledged since. One
+   * who still waits needs a cut with no later write, so the gateways are asked for a pause.
+   */
+  private boolean yieldsToWrites(AdminCommand command) {
+    if (!AdminCommands.dropsReadings(command, context.map()) || !mayReachLaterWrites(command)) {
+      return false;
+    }
+    var pause =
+        new IntakeMessage.PauseWrites(
+            tilesOf(command).map(tile -> tile.shape().dataset()).distinct().toList());
+    context.map().nodes().forEach(node -> context.send(node.id(), pause));
+    return true;
   }
 
   /** A tile that is younger than the command may have taken such writes over from another. */

@@ -18,9 +18,9 @@ import java.util.function.LongSupplier;
 
 /**
  * Makes the datasets' horizons follow the clocks, in steps. A horizon rises at most twice as fast
- * as this leader has been running, so clocks that all jump ahead drop next to nothing. It falls
- * when it is ahead of its retention, as after the clocks have come back, unless they have lost the
- * time: it would need years to rise again.
+ * as this leader has been running, and one that lags by over an hour no faster, so clocks that all
+ * jump far ahead drop nothing early. It falls when it is ahead of its retention, as after the
+ * clocks have come back, unless they have lost the time: it would need years to rise again.
  */
 public final class Retention implements Policy {
   /** While it catches up, a horizon moves as soon as it may go this far, or a whole step. */
@@ -28,6 +28,12 @@ public final class Retention implements Policy {
 
   /** How far heartbeats and this policy's turns may leave a horizon behind its step. */
   private static final long SLACK_MILLIS = 5_000;
+
+  /**
+   * Nothing tells a long outage from clocks that all jumped ahead. So a greater lag than this stays
+   * until an operator sets the retention again.
+   */
+  private static final long DOUBTFUL_LAG_MILLIS = 3_600_000;
 
   private record Unchanged(Dataset dataset, long sinceNanos) {}
 
@@ -55,7 +61,9 @@ public final class Retention implements Policy {
                   + dataset.name()
                   + " lags the clocks by "
                   + lagMillis / 1_000
-                  + " seconds, and is catching up. If the clocks are right, set the retention again to move it at once.");
+                  + " seconds, and "
+                  + (lagMillis > DOUBTFUL_LAG_MILLIS ? "stays so far behind" : "is catching up")
+                  + ". If the clocks are right, set the retention again to move it at once.");
         }
       }
     }
@@ -109,6 +117,9 @@ public final class Retention implements Policy {
     // Its own step, and some catching up. Time for which it has stood still earns it no more.
     long stoodMillis = (now - sinceNanos) / Tuning.MILLIS;
     long allowedMillis = Math.min(stoodMillis, stepMillis) + Math.min(stoodMillis, CATCH_UP_MILLIS);
+    if (lagMillis > DOUBTFUL_LAG_MILLIS) {
+      allowedMillis = Math.min(allowedMillis, stoodMillis);
+    }
     if (lagMillis >= stepMillis && allowedMillis >= Math.min(stepMillis, CATCH_UP_MILLIS)) {
       long horizonMillis = dataset.horizonMillis() + Math.min(lagMillis, allowedMillis);
       moves.raise(dataset, dataset.retentionMillis(), horizonMillis);

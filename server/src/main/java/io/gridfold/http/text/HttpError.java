@@ -19,6 +19,7 @@ public final class HttpError extends RuntimeException {
     METHOD_NOT_ALLOWED(405),
     TIMEOUT(408),
     OUTDATED(409),
+    CONFLICT(409),
     OVERTAKEN(412),
     TOO_LARGE(413),
     URL_TOO_LONG(414),
@@ -81,6 +82,7 @@ public final class HttpError extends RuntimeException {
                 case INVALID -> Code.BAD_REQUEST;
                 case TOO_LARGE -> Code.TOO_LARGE;
                 case OUTDATED -> Code.OUTDATED;
+                case CONFLICT -> Code.CONFLICT;
                 case OVERTAKEN -> Code.OVERTAKEN;
                 case ADMIN_CUT_REQUIRED -> Code.ADMIN_CUT_REQUIRED;
                 case OVERLOADED -> Code.OVERLOADED;

@@ -27,8 +27,9 @@ public final class QueryTimes {
   private static final Pattern DATE = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}");
   private static final Pattern LOST_PLUS = Pattern.compile(" (?=[0-9]{2}(:?[0-9]{2})?$)");
 
-  /** As in the end of a day that Python, Java and .NET give: 23:59:59.999999, or more nines. */
-  private static final Pattern END_OF_SECOND = Pattern.compile(":[0-9]{2}[.,]9{6}");
+  /** A digit other than 0 past the millisecond, in RFC 3339 or in epoch milliseconds. */
+  private static final Pattern FINER =
+      Pattern.compile(":[0-9]{2}[.,][0-9]{3}0*+[1-9]|^[0-9]++\\.0*+[1-9]");
 
   private QueryTimes() {}
 
@@ -53,8 +54,8 @@ public final class QueryTimes {
       }
     } else {
       millis = inRange(name, text, absolute(name, time, zone));
-      // Rounded down like any other time, it would cut off that second's last millisecond.
-      if (!rounded && END_OF_SECOND.matcher(time).find()) {
+      // Stored times are whole milliseconds, so the next one parts them just as this bound does.
+      if (!rounded && FINER.matcher(time).find()) {
         millis = Math.min(millis + 1, LAST_MILLIS);
       }
     }

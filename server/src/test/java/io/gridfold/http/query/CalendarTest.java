@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 class CalendarTest {
@@ -91,11 +93,19 @@ class CalendarTest {
     assertEquals("9999-12-31T23:59:59.999Z", at(now, "9999-12-31T23:59:59.999999Z", null));
   }
 
-  @Test
-  void aRangeFromTheFineTimeThatAReadingWasSentWithHoldsIt() {
-    String time = "2026-01-05T08:00:00.123456Z";
-    try (var node = hourly(time, 1)) {
-      assertEquals(List.of(1), counts(node, "from=" + time));
+  @ParameterizedTest
+  @CsvSource({
+    "2026-01-05T08:00:00.1230001Z, 1",
+    "2026-01-05T09:00:00.123456%2B01:00, 1",
+    "1767600000123.5, 1",
+    "2026-01-05T08:00:00.123000Z, 0",
+    "1767600000123.000, 0",
+    "2026-01-05T08:00:00.1229Z, 0"
+  })
+  void aFineBoundPartsTheStoredTimesExactly(String bound, int before) {
+    try (var node = hourly("2026-01-05T08:00:00.123Z", 1)) {
+      assertEquals(List.of(before), counts(node, "to=" + bound));
+      assertEquals(List.of(1 - before), counts(node, "from=" + bound));
     }
   }
 
