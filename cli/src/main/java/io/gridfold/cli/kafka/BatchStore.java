@@ -7,7 +7,6 @@ import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,23 +18,9 @@ import java.util.function.Function;
  * One thread uses it.
  */
 record BatchStore(
-    Target target, Function<Tags, InputOptions> options, NamedKeys keys, RecordWriter writer) {
+    Target target, Function<Tags, InputOptions> options, RecordWriter writer) {
   /** Each record as it was read, and what became of all their rows. */
   record Stored(List<Parsed> records, RecordWriter.Outcome outcome) {}
-
-  /** See {@link NamedKeys#admit}. */
-  boolean admits(List<byte[]> values, boolean groupHasRead, boolean mayWait) throws IOException {
-    if (!keys.areInDoubt()) {
-      return true;
-    }
-    target.refresh();
-    var reader = new RecordReader(writer.dataset, options.apply(target.declaration().tags()));
-    long nowMillis = System.currentTimeMillis();
-    return keys.admit(
-        values.stream().map(value -> reader.read(value, nowMillis)).toList(),
-        groupHasRead,
-        mayWait);
-  }
 
   Stored store(List<byte[]> values) {
     // Asked after the records came, so that no name which was declared before them is called bad.

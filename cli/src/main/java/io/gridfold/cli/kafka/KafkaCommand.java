@@ -107,9 +107,9 @@ final class KafkaCommand implements Callable<Integer> {
       Target target = uploader.target(dataset);
       Function<Tags, InputOptions> options = tags -> reading.toInputOptions(dataset, "skip", tags);
       // A wrong option must fail before any record comes.
-      var keys = new NamedKeys(options.apply(target.declaration().tags()), keepGoing);
+      var _ = options.apply(target.declaration().tags());
       var sink =
-          new RecordSink(new BatchStore(target, options, keys, writer), deadLetters, badRatio);
+          new RecordSink(new BatchStore(target, options, writer), deadLetters, badRatio);
       String name = properties.getProperty("group.id", Group.byDefault(dataset, clusterId).name());
       new KafkaIngest(
               properties,

@@ -61,24 +61,13 @@ final class RecordSink {
     return batchBytes >= BATCH_BYTES;
   }
 
-  /** Whether the last flush has left records unstored, so that nothing may be committed. */
-  boolean holdsRecords() {
-    return !unread.isEmpty();
-  }
-
-  /** Returns once the cluster has acknowledged the good rows, unless they wait for a named key. */
-  void flush(boolean groupHasRead, boolean isAtEnd) throws IOException {
-    boolean hasNews = hasBatch() || isAtEnd;
+  /** Returns once the cluster has acknowledged the good rows. */
+  void flush() {
     batchBytes = 0;
-    if (unread.isEmpty() || !hasNews) {
+    if (unread.isEmpty()) {
       return;
     }
-    List<byte[]> values = unread.stream().map(ConsumerRecord::value).toList();
-    long bytes = values.stream().mapToLong(value -> RECORD_BYTES + (long) value.length).sum();
-    if (!store.admits(values, groupHasRead, !isAtEnd && bytes < BATCH_BYTES)) {
-      return;
-    }
-    BatchStore.Stored batch = store.store(values);
+    BatchStore.Stored batch = store.store(unread.stream().map(ConsumerRecord::value).toList());
     RecordWriter.Outcome outcome = batch.outcome();
     stored += outcome.stored();
     expired += outcome.expired();

@@ -61,13 +61,13 @@ record Subscription(
         idle = false;
         patiently(() -> offsets.recover(e));
       }
-      sink.flush(group.hasRead(), last);
+      sink.flush();
       last |= stopping.getAsBoolean();
       if (!badRatio.isNearlyAll(group.hasRead())) {
         sink.keepBadRecords();
         // Members that run to the end wait for each other's commits.
         boolean waits = badRatio.mayBeTurning() && !last && end == null;
-        if (!sink.holdsRecords() && !waits) {
+        if (!waits) {
           offsets.commit();
         }
         last &= stopping.getAsBoolean() || offsets.isAllCommitted();

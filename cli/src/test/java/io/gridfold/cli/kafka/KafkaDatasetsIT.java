@@ -15,8 +15,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -89,50 +87,6 @@ class KafkaDatasetsIT extends KafkaFixture {
         "Ingested 20 readings from 1 record; 0 bad records.\n",
         toEndWithStepBeforeWrite("grown", () -> trucks.declare("grown", Trucks.TAGS)).succeeded());
     trucks.assertHolds(20, "grown");
-  }
-
-  @Test
-  void aNewGroupStoresNothingIfNoRecordHasANamedKey() throws Exception {
-    var trucks = new Trucks(live);
-    trucks.declare("named", Trucks.TAGS);
-    createTopic("named");
-    String tags = ",\"class\":\"truck\",\"gps\":{\"bearing\":273}}";
-    String rows =
-        IntStream.range(0, 40)
-            .mapToObj(n -> Samples.json(n).replace("}", tags))
-            .collect(Collectors.joining("\n"));
-    send("named", List.of(rows.getBytes(UTF_8)));
-    assertFails("\"bearing\"", toEnd(live, "named", "--tag=heading=bearing"));
-    toEnd(live, "named", "--tag=heading=gps.bearing").succeeded();
-    trucks.assertHolds(40, "named");
-  }
-
-  @Test
-  void aNewGroupStopsAlsoIfThoseRecordsComeOneByOne() throws Exception {
-    new Trucks(live).declare("trickle", Trucks.TAGS);
-    createTopic("trickle");
-    send("trickle", List.of(Samples.json(0).getBytes(UTF_8)));
-    Process ingest = follow("trickle", "--tag=heading=bearing");
-    Gridfold.await("the first record", () -> log("trickle").contains("1 record"));
-    send("trickle", List.of((Samples.json(1) + "\n").repeat(20).getBytes(UTF_8)));
-    Gridfold.await("its end", () -> !ingest.isAlive() || committed(group("trickle")) > 0);
-    assertEquals(0, committed(group("trickle")));
-    assertEquals(1, ingest.exitValue());
-    assertFails("\"bearing\"", toEnd(live, "trickle", "--tag=heading=bearing"));
-    Samples.assertHolds(0, live, 0, "trickle");
-  }
-
-  @Test
-  void theFirstFewReadingsWaitForANamedKey() throws Exception {
-    new Trucks(live).declare("few", Trucks.TAGS);
-    createTopic("few");
-    send("few", 0, 3);
-    assertFails("\"bearing\"", toEnd(live, "few", "--tag=heading=bearing"));
-    var _ = follow("few", "--tag=heading=bearing");
-    Gridfold.await("the wait", () -> log("few").contains("waiting for more"));
-    send("few", List.of(Samples.json(3).replace("}", ",\"bearing\":7}").getBytes(UTF_8)));
-    Gridfold.await("the commit", () -> committed(group("few")) == 4);
-    Samples.assertHolds(4, live, 0, "few");
   }
 
   @Test
