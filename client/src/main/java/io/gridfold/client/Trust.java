@@ -13,7 +13,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /** TLS that trusts only the certificates in one PEM file. */
-final class Trust {
+public final class Trust {
   private Trust() {}
 
   /** For plain HTTP, in place of the JDK's default context, which is slow to load. */
@@ -21,7 +21,7 @@ final class Trust {
     return new SSLContext(null, null, "none") {};
   }
 
-  static SSLContext of(Path caFile) throws IOException {
+  public static SSLContext of(Path caFile) throws IOException {
     try (InputStream in = Files.newInputStream(caFile)) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);

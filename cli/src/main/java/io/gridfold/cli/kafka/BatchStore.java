@@ -3,22 +3,18 @@ package io.gridfold.cli.kafka;
 import io.gridfold.cli.data.Declaration;
 import io.gridfold.cli.data.Target;
 import io.gridfold.client.GridfoldException;
-import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.Tags;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
  * Stores a batch of records in one known dataset, with all the tags that it has declared by then.
  * One thread uses it.
  */
-record BatchStore(
-    Target target, Function<Tags, InputOptions> options, RecordWriter writer) {
+record BatchStore(Target target, RecordForm form, RecordWriter writer) {
   /** Each record as it was read, and what became of all their rows. */
   record Stored(List<Parsed> records, RecordWriter.Outcome outcome) {}
 
@@ -45,7 +41,7 @@ record BatchStore(
   }
 
   private Stored store(List<byte[]> values, Declaration declared) {
-    var reader = new RecordReader(writer.dataset, options.apply(declared.tags()));
+    var reader = form.reader(declared.tags());
     long nowMillis = System.currentTimeMillis();
     writer.writeFor(declared);
     var records = new ArrayList<Parsed>(values.size());

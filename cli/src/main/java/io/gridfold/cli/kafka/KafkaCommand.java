@@ -1,11 +1,14 @@
 package io.gridfold.cli.kafka;
 
+import io.gridfold.cli.binary.AvroOptions;
+import io.gridfold.cli.binary.BinaryFormat;
+import io.gridfold.cli.binary.ProtobufOptions;
 import io.gridfold.cli.data.ClusterOptions;
+import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.cli.data.Target;
 import io.gridfold.cli.data.Uploader;
-import io.gridfold.input.row.InputOptions;
-import io.gridfold.reading.Tags;
+import io.gridfold.input.text.BadInputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,7 +16,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,9 +26,15 @@ import picocli.CommandLine.Option;
 @Command(
     name = "kafka",
     sortOptions = false,
-    description = "Store the CSV, JSON or line protocol of Kafka topics, each reading once.")
+    description =
+        "Store the CSV, JSON, line protocol, Avro or Protobuf of Kafka topics, each reading once.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 final class KafkaCommand implements Callable<Integer> {
+  private enum Encoding {
+    AVRO,
+    PROTOBUF
+  }
+
   /** By Kafka's defaults. */
   private static final int LARGEST_RECORD_BYTES = 1 << 20;
 
@@ -78,6 +86,13 @@ final class KafkaCommand implements Callable<Integer> {
   @Option(names = "--keep-going", description = "Go on even if nearly all records are bad.")
   private boolean keepGoing;
 
+  @Option(
+      names = "--format",
+      description = "avro or protobuf. Without it, each record is text in any form.")
+  private @Nullable Encoding format;
+
+  @Mixin private AvroOptions avro;
+  @Mixin private ProtobufOptions protobuf;
   @Mixin private ReadOptions reading;
   @Mixin private ClusterOptions cluster;
 
@@ -87,6 +102,13 @@ final class KafkaCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     reading.check("skip");
+    BinaryFormat ofAvro = avro.format(format == Encoding.AVRO, Progress::say);
+    BinaryFormat ofProtobuf = protobuf.format(format == Encoding.PROTOBUF);
+    var form =
+        new RecordForm(
+            dataset,
+            tags -> reading.toInputOptions(dataset, "skip", tags),
+            ofAvro != null ? ofAvro : ofProtobuf);
     Duration forever = ChronoUnit.FOREVER.getDuration();
     Properties properties = properties();
     var deadLetters =
@@ -105,11 +127,12 @@ final class KafkaCommand implements Callable<Integer> {
                   new IOException(
                       "the replies lack the header Gridfold-Cluster. Any proxy must pass it"));
       Target target = uploader.target(dataset);
-      Function<Tags, InputOptions> options = tags -> reading.toInputOptions(dataset, "skip", tags);
-      // A wrong option must fail before any record comes.
-      var _ = options.apply(target.declaration().tags());
-      var sink =
-          new RecordSink(new BatchStore(target, options, writer), deadLetters, badRatio);
+      try {
+        form.check(target.declaration().tags());
+      } catch (BadInputException e) {
+        throw new IOException(ReadOptions.withFlags(e.reason()), e);
+      }
+      var sink = new RecordSink(new BatchStore(target, form, writer), deadLetters, badRatio);
       String name = properties.getProperty("group.id", Group.byDefault(dataset, clusterId).name());
       new KafkaIngest(
               properties,

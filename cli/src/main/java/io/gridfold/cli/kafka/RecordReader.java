@@ -1,5 +1,6 @@
 package io.gridfold.cli.kafka;
 
+import io.gridfold.cli.binary.BinaryInput;
 import io.gridfold.input.ExportSeal;
 import io.gridfold.input.Input;
 import io.gridfold.input.export.ExportStart;
@@ -16,14 +17,25 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Reads one Kafka record's value: what a file may hold, or one JSON object. Immutable. */
-record RecordReader(String dataset, InputOptions options) {
+/**
+ * Reads one Kafka record's value: what a file may hold, one JSON object, or a binary record. One
+ * thread uses it.
+ */
+record RecordReader(String dataset, InputOptions options, @Nullable BinaryInput binary) {
   /**
    * A fault that hides the rest of the record counts as one bad row. So does a record of nothing
    * but lines that are passed over, since a wrong option makes each reading look like that.
    */
   Parsed read(byte[] value, long nowMillis) {
+    if (binary != null) {
+      try {
+        return binary.parse(value, nowMillis);
+      } catch (BadInputException e) {
+        return bad(e.reason());
+      }
+    }
     Parsed parsed = readInAnyForm(value, nowMillis);
     List<String> undeclared =
         ExportSeal.isSurelyExport(List.of(parsed.rows()))

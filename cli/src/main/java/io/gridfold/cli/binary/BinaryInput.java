@@ -1,0 +1,118 @@
+package io.gridfold.cli.binary;
+
+import io.gridfold.input.Input;
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.row.Parsed;
+import io.gridfold.input.text.BadInputException;
+import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.Pipe;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.json.JsonFactory;
+
+/** Makes readings of binary records. One thread uses it. */
+public final class BinaryInput {
+  public static final int MOST_FILE_BYTES = 64 << 20;
+
+  private static final JsonFactory JSON =
+      JsonFactory.builder().enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER).build();
+
+  private final Decoder decoder;
+  private final InputOptions options;
+  private final ByteArrayOutputStream text = new ByteArrayOutputStream();
+
+  BinaryInput(Decoder decoder, InputOptions options) {
+    this.decoder = decoder;
+    this.options = options;
+  }
+
+  /** Throws {@link BadInputException} for a record that cannot be decoded. */
+  public Parsed parse(byte[] record, long nowMillis) {
+    text.reset();
+    spell(record, text);
+    byte[] json = text.toByteArray();
+    return Input.parse(json[0] == '[' ? InputFormat.JSON : format(), options, json, nowMillis);
+  }
+
+  /**
+   * Reads a file of one Protobuf message, as {@link Input#stream} would its JSON. No row is handed
+   * on unless all of it can be decoded. The JSON may be far larger, so it goes through a pipe.
+   */
+  public void stream(InputStream in, LongSupplier clockMillis, int batchRows, Consumer<Parsed> sink)
+      throws IOException {
+    byte[] message = in.readNBytes(MOST_FILE_BYTES + 1);
+    if (message.length > MOST_FILE_BYTES) {
+      throw new BadInputException(
+          "a file may hold one message of up to 64 MiB; save its rows as several files");
+    }
+    // The decoder checks all of a message before it writes any.
+    var fault = new CompletableFuture<Throwable>();
+    Pipe pipe = Pipe.open();
+    OutputStream written = Channels.newOutputStream(pipe.sink());
+    try (InputStream json = Channels.newInputStream(pipe.source())) {
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> {
+            try (written) {
+              try {
+                spell(message, written);
+              } catch (RuntimeException | Error e) {
+                fault.complete(e);
+              }
+            } catch (IOException e) {
+              fault.complete(e);
+            }
+          });
+      Input.stream(format(), options, new Checked(json, fault), clockMillis, batchRows, sink);
+    }
+  }
+
+  /** How its rows are found and numbered. */
+  public InputFormat format() {
+    return options.rows == null ? InputFormat.NDJSON : InputFormat.JSON;
+  }
+
+  private void spell(byte[] record, OutputStream json) {
+    var out = JSON.createGenerator(ObjectWriteContext.empty(), json);
+    decoder.write(record, out);
+    out.close();
+  }
+
+  /** Ends in its writer's fault, if there is one. */
+  private static final class Checked extends FilterInputStream {
+    private final CompletableFuture<Throwable> fault;
+
+    Checked(InputStream json, CompletableFuture<Throwable> fault) {
+      super(json);
+      this.fault = fault;
+    }
+
+    @Override
+    public int read() throws IOException {
+      return checked(in.read());
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      return checked(in.read(into, offset, length));
+    }
+
+    private int checked(int result) {
+      if (result < 0 && fault.isDone()) {
+        throw fault.join() instanceof BadInputException bad
+            ? bad
+            : new IllegalStateException(fault.join());
+      }
+      return result;
+    }
+  }
+}

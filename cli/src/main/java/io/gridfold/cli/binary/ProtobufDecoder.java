@@ -1,0 +1,285 @@
+package io.gridfold.cli.binary;
+
+import static io.gridfold.input.text.BadInputException.printable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.WireFormat;
+import io.gridfold.cli.binary.MessageLayout.Slot;
+import io.gridfold.input.text.BadInputException;
+import io.gridfold.input.text.Times;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * Walks a Protobuf message where it lies. A {@code DynamicMessage} would take many times its size,
+ * and cannot tell a plain 0 that is on the wire from one that is not. It writes nothing of a
+ * message that cannot be decoded. One thread uses it.
+ */
+final class ProtobufDecoder implements Decoder {
+  /** From the year 1 to 9999, as a Timestamp's own rules have it. */
+  private static final long MOST_SECONDS = 253_402_300_799L;
+
+  /** The bytes of a value, without its tag or length. */
+  private record Span(byte[] bytes, int from, int until) {
+    private static final Span EMPTY = new Span(new byte[0], 0, 0);
+    private static final Span ZERO = new Span(new byte[Long.BYTES], 0, Long.BYTES);
+
+    CodedInputStream open() {
+      return CodedInputStream.newInstance(bytes, from, length());
+    }
+
+    int length() {
+      return until - from;
+    }
+  }
+
+  /**
+   * What a message has of a field.
+   *
+   * @param rest the message from that field's first value on
+   */
+  private record Found(Span last, Span rest, boolean isSeveral) {}
+
+  private interface Visitor {
+    void visit(Slot slot, int tagAt, Span value) throws IOException;
+  }
+
+  private interface Values {
+    void accept(Span value) throws IOException;
+  }
+
+  private final Descriptor type;
+  private final MessageLayout layout;
+
+  ProtobufDecoder(Descriptor type, WantedNames wanted) {
+    this.type = type;
+    layout = MessageLayout.of(type, wanted, new HashMap<>());
+  }
+
+  @Override
+  public void write(byte[] record, JsonGenerator out) {
+    try {
+      int start = ProtobufCheck.check(record, type, layout);
+      writeMessage(layout, new Span(record, start, record.length), out);
+    } catch (IOException e) {
+      // The library's first sentence is the cause.
+      String cause = String.valueOf(e.getMessage()).replaceFirst("\\.(\\s.*)?$", "");
+      throw new BadInputException(
+          "this is not one " + type.getFullName() + " of Protobuf: " + printable(cause, 160));
+    }
+  }
+
+  private static void writeMessage(MessageLayout layout, Span message, JsonGenerator out)
+      throws IOException {
+    @Nullable Found[] found = find(layout, message);
+    switch (layout.kind) {
+      case OBJECT -> writeObject(layout, found, out);
+      case WRAPPER -> Scalars.write(held(layout, found, 0), out);
+      case TIMESTAMP ->
+          out.writeString(instant((Long) held(layout, found, 0), (Long) held(layout, found, 1)));
+      case DECIMAL -> Scalars.write(decimal(found[0], (Long) held(layout, found, 2)), out);
+    }
+  }
+
+  private static void writeObject(MessageLayout layout, @Nullable Found[] found, JsonGenerator out)
+      throws IOException {
+    boolean hasPosition = false;
+    for (Slot slot : layout.plainPosition) {
+      hasPosition |= found[slot.index] != null;
+    }
+    out.writeStartObject();
+    for (Slot slot : layout.slots) {
+      Found field = found[slot.index];
+      if (slot.isWanted && !hasPosition && layout.plainPosition.contains(slot)) {
+        out.writeNullProperty(slot.name);
+      } else if (slot.isWanted) {
+        writeField(layout, slot, field, out.writeName(slot.name));
+      } else if ((slot.type == WireFormat.FieldType.STRING
+              || slot.type == WireFormat.FieldType.ENUM)
+          && !slot.isRepeated
+          && (field == null ? slot.isPlain : field.last.length() <= Scalars.SHORT_BYTES)) {
+        Scalars.writeUnread(slot.name, held(layout, found, slot.index).toString(), out);
+      }
+    }
+    out.writeEndObject();
+  }
+
+  private static void writeField(
+      MessageLayout layout, Slot slot, @Nullable Found field, JsonGenerator out)
+      throws IOException {
+    if (slot.isRepeated && slot.field.isMapField()) {
+      out.writeStartObject();
+      eachValue(layout, slot, field, entry -> writeEntry(slot.inner(), entry, out));
+      out.writeEndObject();
+    } else if (slot.isRepeated) {
+      out.writeStartArray();
+      eachValue(layout, slot, field, value -> writeElements(slot, value, out));
+      out.writeEndArray();
+    } else if (field == null && !slot.isPlain) {
+      out.writeNull();
+    } else if (field == null || !slot.isMessage) {
+      Scalars.write(scalar(slot, field == null ? zero(slot) : field.last), out);
+    } else if (field.isSeveral) {
+      // The parts of a message are merged, which is what joining their bytes does.
+      var joined = new ByteArrayOutputStream();
+      eachValue(layout, slot, field, part -> joined.write(part.bytes, part.from, part.length()));
+      writeMessage(slot.inner(), new Span(joined.toByteArray(), 0, joined.size()), out);
+    } else {
+      writeMessage(slot.inner(), field.last, out);
+    }
+  }
+
+  private static void writeEntry(MessageLayout entry, Span bytes, JsonGenerator out)
+      throws IOException {
+    @Nullable Found[] found = find(entry, bytes);
+    String key = held(entry, found, 0).toString();
+    Slot value = entry.slots.get(1);
+    if (entry.wanted.has(key)) {
+      writeField(entry, value, found[1], out.writeName(key));
+    } else if (value.type == WireFormat.FieldType.STRING) {
+      Scalars.writeUnread(key, held(entry, found, 1).toString(), out);
+    }
+  }
+
+  /** A value that may be packed is a run of them, if only of one. */
+  private static void writeElements(Slot slot, Span value, JsonGenerator out) throws IOException {
+    if (slot.isMessage) {
+      writeMessage(slot.inner(), value, out);
+    } else if (slot.isPackable) {
+      for (CodedInputStream in = value.open(); !in.isAtEnd(); ) {
+        Scalars.write(number(slot, in), out);
+      }
+    } else {
+      Scalars.write(scalar(slot, value), out);
+    }
+  }
+
+  private static @Nullable Found[] find(MessageLayout layout, Span message) throws IOException {
+    @Nullable Found[] found = new @Nullable Found[layout.slots.size()];
+    scan(
+        layout,
+        message,
+        (slot, tagAt, value) -> {
+          for (int rival : slot.rivals) {
+            found[rival] = null;
+          }
+          Found before = found[slot.index];
+          found[slot.index] =
+              before == null
+                  ? new Found(value, new Span(message.bytes, tagAt, message.until), false)
+                  : new Found(value, before.rest, true);
+        });
+    return found;
+  }
+
+  private static void eachValue(MessageLayout layout, Slot slot, @Nullable Found field, Values each)
+      throws IOException {
+    scan(
+        layout,
+        field == null ? Span.EMPTY : field.rest,
+        (met, _, value) -> {
+          if (met.index == slot.index) {
+            each.accept(value);
+          }
+        });
+  }
+
+  /** Visits the values of a checked message's known fields, in the order of the wire. */
+  private static void scan(MessageLayout layout, Span message, Visitor visitor) throws IOException {
+    CodedInputStream in = message.open();
+    while (!in.isAtEnd()) {
+      int tagAt = message.from + in.getTotalBytesRead();
+      int tag = in.readTag();
+      int number = WireFormat.getTagFieldNumber(tag);
+      int wireType = WireFormat.getTagWireType(tag);
+      int from = message.from + in.getTotalBytesRead();
+      if (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+        int length = in.readRawVarint32();
+        from = message.from + in.getTotalBytesRead();
+        in.skipRawBytes(length);
+      } else {
+        in.skipField(tag);
+      }
+      int until = message.from + in.getTotalBytesRead();
+      if (wireType == WireFormat.WIRETYPE_START_GROUP) {
+        until -= CodedOutputStream.computeTagSize(number);
+      }
+      if (layout.find(number) instanceof Slot slot) {
+        visitor.visit(slot, tagAt, new Span(message.bytes, from, until));
+      }
+    }
+  }
+
+  /** A scalar field's last value, or else its zero. */
+  private static Object held(MessageLayout layout, @Nullable Found[] found, int index)
+      throws IOException {
+    Slot slot = layout.slots.get(index);
+    return scalar(slot, found[index] instanceof Found field ? field.last : zero(slot));
+  }
+
+  private static Span zero(Slot slot) {
+    return isText(slot) ? Span.EMPTY : Span.ZERO;
+  }
+
+  private static boolean isText(Slot slot) {
+    return slot.type.getWireType() == WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  }
+
+  /** What is not UTF-8 becomes U+FFFD, which no field of a reading takes. */
+  private static Object scalar(Slot slot, Span value) throws IOException {
+    return isText(slot)
+        ? new String(value.bytes, value.from, value.length(), UTF_8)
+        : number(slot, value.open());
+  }
+
+  private static Object number(Slot slot, CodedInputStream in) throws IOException {
+    return switch (slot.type) {
+      case DOUBLE -> in.readDouble();
+      case FLOAT -> in.readFloat();
+      case INT32 -> (long) in.readInt32();
+      case SINT32 -> (long) in.readSInt32();
+      case SFIXED32 -> (long) in.readSFixed32();
+      case UINT32 -> Integer.toUnsignedLong(in.readUInt32());
+      case FIXED32 -> Integer.toUnsignedLong(in.readFixed32());
+      case INT64 -> in.readInt64();
+      case SINT64 -> in.readSInt64();
+      case SFIXED64 -> in.readSFixed64();
+      case UINT64 -> unsigned(in.readUInt64());
+      case FIXED64 -> unsigned(in.readFixed64());
+      case BOOL -> in.readBool();
+      case ENUM -> {
+        int number = in.readEnum();
+        yield slot.field.getEnumType().findValueByNumber(number) instanceof EnumValueDescriptor one
+            ? one.getName()
+            : (Object) (long) number;
+      }
+      case STRING, BYTES, MESSAGE, GROUP -> throw new IllegalStateException(slot.name);
+    };
+  }
+
+  private static Object unsigned(long bits) {
+    return bits < 0 ? new BigDecimal(Long.toUnsignedString(bits)) : (Object) bits;
+  }
+
+  private static String instant(long seconds, long nanos) {
+    return seconds > MOST_SECONDS || seconds < -MOST_SECONDS || nanos < 0 || nanos > 999_999_999
+        ? "a Timestamp out of range"
+        : Times.format(seconds * 1000 + nanos / 1_000_000);
+  }
+
+  private static Object decimal(@Nullable Found digits, long scale) {
+    Span span = digits == null ? Span.EMPTY : digits.last;
+    return span.length() == 0 || span.length() > Scalars.MOST_DECIMAL_BYTES
+        ? "a decimal out of range"
+        : new BigDecimal(new BigInteger(span.bytes, span.from, span.length()), (int) scale);
+  }
+}

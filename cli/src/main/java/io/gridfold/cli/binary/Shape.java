@@ -1,0 +1,93 @@
+package io.gridfold.cli.binary;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.avro.Schema;
+
+/** What a schema lets a value hold, once it is spelt as JSON. */
+interface Shape {
+  Shape SCALAR = new Shape() {};
+
+  Shape ANYTHING =
+      new Shape() {
+        @Override
+        public Stream<Shape> elements() {
+          return Stream.of(this);
+        }
+
+        @Override
+        public boolean hasAnyKey() {
+          return true;
+        }
+      };
+
+  /** The members that it has, if it is a record. */
+  default Stream<Map.Entry<String, Shape>> members() {
+    return Stream.empty();
+  }
+
+  /** Its elements, if it is an array. */
+  default Stream<Shape> elements() {
+    return Stream.empty();
+  }
+
+  /** Whether it is a map, whose keys only the records know. */
+  default boolean hasAnyKey() {
+    return false;
+  }
+
+  /** A union has all that its branches have. */
+  record OfAvro(Schema schema) implements Shape {
+    @Override
+    public Stream<Map.Entry<String, Shape>> members() {
+      return branches(Schema.Type.RECORD)
+          .flatMap(record -> record.getFields().stream())
+          .map(field -> Map.entry(field.name(), new OfAvro(field.schema())));
+    }
+
+    @Override
+    public Stream<Shape> elements() {
+      return branches(Schema.Type.ARRAY).map(array -> new OfAvro(array.getElementType()));
+    }
+
+    @Override
+    public boolean hasAnyKey() {
+      return branches(Schema.Type.MAP).findAny().isPresent();
+    }
+
+    private Stream<Schema> branches(Schema.Type type) {
+      return (schema.isUnion() ? schema.getTypes().stream() : Stream.of(schema))
+          .filter(branch -> branch.getType() == type);
+    }
+  }
+
+  record OfMessage(Descriptor type) implements Shape {
+    @Override
+    public Stream<Map.Entry<String, Shape>> members() {
+      return type.getFields().stream()
+          .map(field ->
+              Map.entry(field.getName(), field.isRepeated() ? new OfRepeated(field) : one(field)));
+    }
+
+    private static Shape one(FieldDescriptor field) {
+      return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+              && MessageLayout.Kind.of(field.getMessageType()) == MessageLayout.Kind.OBJECT
+          ? new OfMessage(field.getMessageType())
+          : SCALAR;
+    }
+  }
+
+  record OfRepeated(FieldDescriptor field) implements Shape {
+    @Override
+    public Stream<Shape> elements() {
+      return field.isMapField() ? Stream.empty() : Stream.of(OfMessage.one(field));
+    }
+
+    @Override
+    public boolean hasAnyKey() {
+      return field.isMapField();
+    }
+  }
+}
