@@ -1,7 +1,6 @@
 """A backup of 0.5.0 is killed. After the upgrade a dataset is deleted and made again, and a restore must give it no old reading.
 
 With --expired it stays, and a retention drops its readings: eight backups with no --keep later, the repository must not have them.
-That form still fails, as README.md says.
 In the control no backup is killed. GRIDFOLD_OLD_HOME must name a built 0.5.0.
 """
 import os
@@ -38,8 +37,11 @@ def trial() -> Verdict:
     node.launcher = GRIDFOLD
     node.start()
     require("the upgraded node", node.ready, 120)
+    if not CONTROL:
+        command(node, "backup", "--to", repository, status=1)
+    give_up = ["backup", "--to", repository, "--give-up", "--yes"]
     if "--expired" in sys.argv:
-        command(node, "backup", "--to", repository)
+        command(node, *give_up)
         node.retain("speed", 2)
         node.store("speed", readings(10))
         for _ in range(8):
@@ -48,7 +50,7 @@ def trial() -> Verdict:
     else:
         node.must("DELETE", "/v1/datasets/speed")
         node.store("speed", readings(10))
-        command(node, "backup", "--to", repository)
+        command(node, *give_up)
         options = []
     saved = held(node, "speed")
     node.stop()

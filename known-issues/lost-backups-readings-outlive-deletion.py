@@ -1,6 +1,6 @@
-"""A cluster is lost with its newest manifest and the copy. The new one restores, backs up, deletes the dataset and makes it again.
+"""A cluster is lost with its newest manifest and the copy. The new one restores and backs up, to a place of its own.
 
-A plain restore must then give it no old reading. In the control the manifest stays, and the backup before is restored by its number.
+It deletes the dataset and makes it again, and a plain restore must give that no old reading. In the control the manifest stays.
 """
 from harness.archives import aged, held
 from harness.backups import command, lone
@@ -17,6 +17,8 @@ def trial() -> Verdict:
         (repository / folder / "00000002.json.gz").unlink()
     new = lone(2)
     command(new, "restore", repository, "--backup=1")
+    command(new, "backup", "--to", repository, "--give-up", "--yes", status=1)
+    repository = new_folder()
     command(new, "backup", "--to", repository)
     new.must("DELETE", "/v1/datasets/speed")
     new.store("speed", aged(10, 1))

@@ -17,7 +17,7 @@ def trial() -> Verdict:
     (repository / "away").rename(repository / "readings")
     for folder in () if CONTROL else ("manifests", "copies"):
         (repository / folder / "00000002.json.gz").unlink()
-    command(old, "backup", "--to", repository)
+    command(old, "backup", "--to", repository, "--give-up", "--yes")
     command(new, "restore", repository, "--merge")
     reply = new.query("speed")
     return reply.status != 200, f"the restore has exited with 0, and a query gets {reply.status} {reply.text[:150]}"

@@ -3,10 +3,11 @@
 A dataset was deleted in between. With --full, a retention drops its readings instead, and the lost backup was a full one.
 In the control the manifest stays sound.
 """
+import re
 import sys
 import time
 
-from harness.backups import command, lone
+from harness.backups import attempt, command, lone
 from harness.histories import count
 from harness.load import readings
 from harness.trial import CONTROL, Verdict, new_folder, run
@@ -30,7 +31,8 @@ def trial() -> Verdict:
         if "--damaged" not in sys.argv:
             manifest.unlink()
     command(node, *backup)
-    command(node, "restore", repository, "--dataset=speed", "--as=old")
+    series = re.findall(r"--series (\w+) restores them", attempt(node, "restore", repository, "--dry-run"))
+    command(node, "restore", repository, "--dataset=speed", "--as=old", *(f"--series={one}" for one in series))
     found = count(node, "old")
     return found != 1100, f"{found} of 1100 readings are left, in {len(list(repository.rglob('*.rows')))} objects"
 

@@ -1,6 +1,6 @@
 """A restore into a dataset with a short retention cannot store the old readings, so the repository must keep them.
 
-In the control that dataset is not backed up before the restore.
+In the control no backup of that dataset is tried before the restore.
 """
 import time
 
@@ -18,10 +18,10 @@ def trial() -> Verdict:
     node.retain("speed", 7)
     time.sleep(3)
     if not CONTROL:
-        command(node, "backup", "--to", repository)
+        command(node, "backup", "--to", repository, status=1)
     command(node, "restore", repository, "--merge")
     found = saved_after_a_week(node, repository)
-    return found < 5020, f"the repository restores {found} of 5,020 readings"
+    return found != 5010, f"the repository restores {found} of 5,010 readings"
 
 
 run(trial)

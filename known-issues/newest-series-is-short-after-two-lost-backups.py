@@ -1,16 +1,13 @@
 """Two increments in a row lose their manifests and the copies. The cluster just goes on.
 
-After the next backup, `restore` names a series that "loads only the newest". That must give all that the cluster has.
+After a backup that gives them up, a restore must give all that the cluster has.
 In the control only the last manifest is lost.
 """
-import re
-import subprocess
 import time
 
 from harness.archives import aged, held
 from harness.backups import command, lone
-from harness.cluster import PORT
-from harness.trial import CONTROL, GRIDFOLD, Verdict, new_folder, run
+from harness.trial import CONTROL, Verdict, new_folder, run
 
 
 def trial() -> Verdict:
@@ -26,16 +23,13 @@ def trial() -> Verdict:
         for folder in ("manifests", "copies"):
             (repository / folder / f"{number:08}.json.gz").unlink()
     node.store("speed", aged(10, 1))
-    command(node, "backup", "--to", repository)
+    command(node, "backup", "--to", repository, "--give-up", "--yes")
     saved = held(node, "speed")
     node.stop()
     new = lone(2)
-    said = subprocess.run([GRIDFOLD, "restore", repository, "--dry-run", f"--url=http://{new.host}:{PORT}"], capture_output=True, text=True)
-    newest = re.findall(r"--series (\w+) loads only the newest", said.stdout + said.stderr)
-    command(new, "restore", repository, *(f"--series={one}" for one in newest))
-    command(new, "restore", repository, "--dataset=speed", "--as=plain")
+    command(new, "restore", repository)
     found = held(new, "speed")
-    return found != saved, f"the node had {saved} readings; the newest series {newest} gives {found}, and all series {held(new, 'plain')}"
+    return found != saved, f"the cluster had {saved} readings of speed, and a restore gives {found}"
 
 
 run(trial)

@@ -1,16 +1,12 @@
 """A backup loses its manifest and the copy, and the node goes back to folders from before that backup.
 
-After the next backup, `restore` names a series that "loads only the newest". That must give all that the cluster has.
+After a backup that gives up what was lost, a restore must give just what the cluster has.
 In the control the manifest stays.
 """
-import re
-import subprocess
-
 from harness.archives import aged, held
 from harness.backups import command, lone
-from harness.cluster import PORT
 from harness.histories import await_ready, start, start_on, stop_and_copy
-from harness.trial import CONTROL, GRIDFOLD, Verdict, new_folder, run
+from harness.trial import CONTROL, Verdict, new_folder, run
 
 
 def trial() -> Verdict:
@@ -26,15 +22,16 @@ def trial() -> Verdict:
     start_on(copies)
     await_ready(node)
     node.store("speed", aged(10, 1))
-    command(node, "backup", "--to", repository)
+    if CONTROL:
+        command(node, "backup", "--to", repository, status=1)
+        repository = new_folder()
+    command(node, "backup", "--to", repository, "--give-up", "--yes")
     saved = held(node, "speed")
     node.stop()
     new = lone(2)
-    said = subprocess.run([GRIDFOLD, "restore", repository, "--dry-run", f"--url=http://{new.host}:{PORT}"], capture_output=True, text=True)
-    newest = re.findall(r"--series (\w+) loads only the newest", said.stdout + said.stderr)
-    command(new, "restore", repository, *(f"--series={one}" for one in newest))
+    command(new, "restore", repository)
     found = held(new, "speed")
-    return found != saved, f"the cluster had {saved} readings of speed, and a restore of the newest series {newest} gives {found}"
+    return found != saved, f"the cluster had {saved} readings of speed, and a restore gives {found}"
 
 
 run(trial)

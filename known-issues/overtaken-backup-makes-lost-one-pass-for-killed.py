@@ -46,11 +46,11 @@ def trial() -> Verdict:
     for folder in "manifests", "copies":
         (repository / folder / "00000002.json.gz").unlink()
     new = lone(2)
-    command(new, "backup", "--to", repository)
+    command(new, "backup", "--to", repository, status=1)
     objects = len(list(repository.rglob("*.rows")))
-    command(new, "restore", repository)
+    command(new, "restore", repository, "--salvage")
     found = held(new, "speed")
-    return found != 1100, f"the next backup exits with 0, and {found} of 1100 readings are left, in {objects} objects"
+    return found != 1100, f"{found} of 1100 readings are left, in {objects} objects"
 
 
 run(trial)

@@ -1,4 +1,4 @@
-"""After a loss only the newest readings are restored, and that dataset is deleted. The next backup must keep the older ones.
+"""After a loss only the newest readings are restored, and that dataset is deleted. The repository must keep the older ones.
 
 In the control they are restored under another name.
 """
@@ -16,7 +16,7 @@ def trial() -> Verdict:
     new, name = lone(2), "recent" if CONTROL else "x"
     command(new, "restore", repository, "--from=2024-05-01T00:00:00Z", *[f"--as={name}"] * CONTROL)
     command(new, "delete", "--yes", name)
-    command(new, "backup", "--to", repository)
+    command(new, "backup", "--to", repository, status=1)
     try:
         command(new, "restore", repository, "--dataset=x", "--as=study")
     except NoTrial as refusal:

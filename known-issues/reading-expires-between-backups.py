@@ -1,8 +1,8 @@
-"""With `--keep forever`, a reading that comes after one backup must be in the next, though it has expired by then.
+"""With `--keep forever`, a reading that comes after one backup must be in the next, or that must exit with 1 and say so.
 
 In the control it does not expire.
 """
-from harness.backups import command, lone
+from harness.backups import attempt, command, lone
 from harness.histories import count
 from harness.load import readings
 from harness.trial import CONTROL, Verdict, new_folder, require, run
@@ -14,10 +14,10 @@ def trial() -> Verdict:
     command(node, "backup", "--to", repository, "--keep=forever")
     node.store("x", readings(10))
     require("the readings to expire", lambda: CONTROL or count(node) == 0, 60)
-    command(node, "backup", "--to", repository, "--keep=forever")
+    said = attempt(node, "backup", "--to", repository, "--keep=forever")
     command(node, "restore", repository, "--as=back")
     found = count(node, "back")
-    return found != 10, f"the backup has {found} of the 10 readings"
+    return (found != 10) != ("Back up more often" in said), f"the backup has {found} of the 10 readings, and said: {said}"
 
 
 run(trial)

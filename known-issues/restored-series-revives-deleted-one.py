@@ -1,4 +1,4 @@
-"""A dataset of two series is deleted, and one is restored. A later plain restore must not bring the other back.
+"""Two datasets of one name are deleted in turn, and the later is restored. A later plain restore must not bring the other back.
 
 In the control a backup runs just after the deletion.
 """
@@ -11,14 +11,14 @@ from harness.trial import CONTROL, GRIDFOLD, Verdict, new_folder, run
 
 
 def trial() -> Verdict:
-    repository, old, node = new_folder(), lone(1), lone(2)
-    for one, rows in (old, aged(5000, days=100)), (node, aged(10, days=0)):
-        one.store("speed", rows)
-        command(one, "backup", "--to", repository, "--keep=400d")
-    old.stop()
+    repository, node = new_folder(), lone(1)
+    node.store("speed", aged(5000, days=100))
+    command(node, "backup", "--to", repository, "--keep=400d")
+    command(node, "delete", "--yes", "speed")
+    node.store("speed", aged(10, days=0))
+    command(node, "backup", "--to", repository, "--keep=400d")
     listed = subprocess.run([GRIDFOLD, "restore", repository, "--dry-run", "--series=x"], capture_output=True, text=True)
     own = re.findall(r"(\w+): speed, with up to 10 ", listed.stdout + listed.stderr)[0]
-    command(node, "restore", repository, "--merge")
     command(node, "delete", "--yes", "speed")
     if CONTROL:
         command(node, "backup", "--to", repository, "--keep=400d")

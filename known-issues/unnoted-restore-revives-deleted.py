@@ -1,6 +1,6 @@
-"""A restore cannot write its note. Its dataset is deleted and made again before any backup, and must get no old reading.
+"""A restored dataset is deleted and made again before any backup, and must get no old reading.
 
-In the control the note is written.
+In the control the new cluster does not try the lost one's repository first.
 """
 from harness.backups import command, lone
 from harness.histories import count, write
@@ -13,14 +13,13 @@ def trial() -> Verdict:
     command(old, "backup", "--to", repository)
     old.stop()
     new = lone(2)
-    obstacle = repository / ("other" if CONTROL else "restores")
-    obstacle.touch()
     command(new, "restore", repository)
-    obstacle.unlink()
     command(new, "delete", "--yes", "x")
     due = write(new, 1)
-    command(new, "backup", "--to", repository)
-    command(new, "restore", repository, "--as=back")
+    if not CONTROL:
+        command(new, "backup", "--to", repository, status=1)
+    command(new, "backup", "--to", own := new_folder())
+    command(new, "restore", own, "--as=back")
     found = count(new, "back")
     return found != due, f"the dataset has {due} readings, and its restored backup {found}"
 

@@ -1,6 +1,6 @@
 """One object of five lies on a bad sector, so reading it gives EIO. It needs strace, which stands in for the disk.
 
-A restore must load the other four, and `backup --full` must replace it. With --control its bytes are wrong instead.
+A restore must load the other four, and `backup --give-up` must replace it. With --control its bytes are wrong instead.
 """
 import subprocess
 import time
@@ -28,9 +28,10 @@ def trial() -> Verdict:
     early = count(node, "study")
     node.must("DELETE", "/v1/datasets/study/restore")
     found = count(node, "study")
-    full = on_bad_disk("backup", "--to", repository, "--full")
-    return early is not None or found != 400 or full.returncode != 0, (
-        f"the restore loaded {found} of the 400 sound readings: {restore.stdout!r}. backup --full: {full.stdout!r}")
+    mending = on_bad_disk("backup", "--to", repository, "--give-up", "--yes")
+    on_bad_disk("restore", repository, "--as", "mended")
+    return early is not None or found != 400 or mending.returncode != 0 or count(node, "mended") != 500, (
+        f"the restore loaded {found} of the 400 sound readings: {restore.stdout!r}. backup --give-up: {mending.stdout!r}")
 
 
 run(trial)

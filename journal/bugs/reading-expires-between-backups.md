@@ -1,4 +1,4 @@
-# Open: a reading that expires between two backups is in neither
+# A reading that expires between two backups is in neither
 
 **Found by** the list of known limits.
 
@@ -10,4 +10,4 @@
 It is not in the repository, since it came after the last run, and the nodes are promised never to see the repository's credentials. It is not on a node, since a retention is promised to erase it and free its room, and the next run may be any time later.
 So a fix must break one of those two promises. Holding the horizon for a backup would also let a stopped timer fill the disks, and keep personal data past its term.
 
-**Tests.** `known-issues/reading-expires-between-backups.py` is expected to fail.
+**Tests.** Since 0.6.0 the backup [notices, and exits with 1](../one-history-for-each-repository.md#what-no-fix-can-end). `known-issues/reading-expires-between-backups.py` and `ArchiveTest.timesThatTheKeepCoversAndNoBackupSawAreNamed` check that.

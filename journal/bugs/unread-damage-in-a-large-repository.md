@@ -1,4 +1,4 @@
-# Open: a backup does not find all damage in a large repository
+# A backup does not find all damage in a large repository
 
 **Found by** an independent test of the stated limits. It is what is left of [an earlier bug](backup-builds-on-damaged-object.md).
 
@@ -13,4 +13,4 @@ With 30 days of retention, an object's one turn came on its 15th day on average,
 Damage after that is still found late, and cannot be mended. Parity was not built, since it finds nothing sooner.
 `anObjectIsReadOutOfTurnJustBeforeTheClusterDropsItsReadings` was seen to fail without this.
 
-**Test.** `BackupFaultsTest.oneBackupFindsAllDamageInALargeRepository` is expected to fail.
+**Test.** Since 0.6.0 this is a stated limit. `BackupFaultsTest` checks the share that a backup reads, and that the shares come round to every object.

@@ -19,8 +19,9 @@ def held(node: Node, dataset: str) -> int:
 
 
 def saved_after_a_week(node: Node, repository: Path) -> int:
+    """The repository is another cluster's, so it must refuse this one's backups."""
     for _ in range(7):
-        command(node, "backup", "--to", repository)
+        command(node, "backup", "--to", repository, status=1)
     with contextlib.suppress(NoTrial):
         command(node, "restore", repository, "--dataset=speed", "--as=study")
     return held(node, "study")

@@ -14,6 +14,13 @@ def lone(number: int = 1) -> Node:
     return cluster.start()[0]
 
 
+def attempt(node: Node, *words: object) -> str:
+    """Gives all that a command has said, whatever its status."""
+    done = subprocess.run([GRIDFOLD, *map(str, words), f"--url=http://{node.host}:{PORT}"],
+                          stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    return " ".join((done.stdout + done.stderr).split())
+
+
 def command(node: Node, *words: object, status: int = 0) -> None:
     done = subprocess.run([GRIDFOLD, *map(str, words), f"--url=http://{node.host}:{PORT}"],
                           stdin=subprocess.DEVNULL, capture_output=True, text=True)

@@ -1,11 +1,13 @@
 package io.gridfold.http;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.http.client.Grant;
 import io.gridfold.http.exchange.Exchange;
 import io.gridfold.http.text.Json;
 import io.gridfold.input.text.TagsJson;
 import java.util.List;
+import java.util.OptionalLong;
 import tools.jackson.core.JsonGenerator;
 
 /** Prints the list of datasets, which their tags can make megabytes long. */
@@ -28,22 +30,36 @@ final class DatasetList {
   }
 
   /** Replies with those that the request's token may use. */
-  static void send(Exchange exchange, Service.Catalog catalog) {
+  static void send(Exchange exchange, Service service, Service.Catalog catalog) {
     Grant grant = exchange.permit.account().grant();
     var shown = catalog.datasets().stream().filter(one -> grant.covers(one.name())).toList();
     long bytes = printingBytes(shown);
+    OptionalLong nowMillis = agreedMillis(service);
     exchange.reserve(
         exchange.lease.bytes() + bytes,
         () ->
             exchange.compute(
                 bytes / COPIES,
-                () -> Json.object(out -> write(catalog, shown, out)),
+                () -> Json.object(out -> write(catalog, nowMillis, shown, out)),
                 exchange::replyJson));
   }
 
+  /** The list itself needs no clock, so it is given while the members' disagree. */
+  private static OptionalLong agreedMillis(Service service) {
+    try {
+      return OptionalLong.of(service.now().toEpochMilli());
+    } catch (Refusal _) {
+      return OptionalLong.empty();
+    }
+  }
+
   private static void write(
-      Service.Catalog catalog, List<Service.DatasetInfo> shown, JsonGenerator out) {
+      Service.Catalog catalog,
+      OptionalLong nowMillis,
+      List<Service.DatasetInfo> shown,
+      JsonGenerator out) {
     out.writeNumberProperty("cut", catalog.cut());
+    nowMillis.ifPresent(millis -> out.writeNumberProperty("now_ms", millis));
     out.writeArrayPropertyStart("datasets");
     for (Service.DatasetInfo dataset : shown) {
       out.writeStartObject();

@@ -1,7 +1,6 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.cli.repository.BackupRun;
-import io.gridfold.cli.repository.HourObject;
 import io.gridfold.cli.repository.Manifest;
 import io.gridfold.cli.repository.Series;
 import java.util.List;
@@ -39,10 +38,10 @@ record BackupQuestions(Consumer<String> confirmation, long keepMillis)
   }
 
   @Override
-  public void confirmGivingUp(List<HourObject> unreadable) {
+  public void confirmGivingUp(List<String> losses) {
     confirmation.accept(
-        "This gives up objects that cannot be read just now, and may be the only copy of their readings:"
-            + unreadable.stream().map(one -> "\n  " + one).collect(Collectors.joining()));
+        "This gives up the following. Any readings that only they hold are then lost:"
+            + losses.stream().map(one -> "\n  " + one).collect(Collectors.joining()));
   }
 
   private static String lines(List<Series> losses) {

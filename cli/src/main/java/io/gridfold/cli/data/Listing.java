@@ -14,6 +14,8 @@ record Listing(
     Map<String, String> ids,
     Map<String, Long> horizons,
     Map<String, Unrestored> unrestored) {
+  static final Listing NONE = new Listing(Map.of(), Map.of(), Map.of(), Map.of());
+
   static Listing of(Gridfold client) {
     var listing = new Listing(new TreeMap<>(), new HashMap<>(), new HashMap<>(), new HashMap<>());
     for (JsonNode dataset : client.request("GET", "/v1/datasets", null).path("datasets")) {
@@ -28,6 +30,10 @@ record Listing(
 
   String id(String name) {
     return ids.getOrDefault(name, "");
+  }
+
+  Unrestored marks(String name) {
+    return unrestored.getOrDefault(name, Unrestored.NONE);
   }
 
   /** Fails if one of these is gone, or is not the dataset that an earlier listing had. */

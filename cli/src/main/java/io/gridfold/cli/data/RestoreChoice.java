@@ -47,11 +47,6 @@ final class RestoreChoice {
     return newName != null;
   }
 
-  /** Whether one dataset is asked for by name, as a copy under another. */
-  boolean copiesOne() {
-    return dataset != null && renames() && !dataset.equals(newName);
-  }
-
   boolean takes(String saved) {
     return dataset == null || dataset.equals(saved);
   }

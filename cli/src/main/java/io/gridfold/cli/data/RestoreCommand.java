@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -50,6 +49,11 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Option(names = "--cut", paramLabel = "N", description = "The newest backup with this cut.")
   private @Nullable Long cut;
+
+  @Option(
+      names = "--salvage",
+      description = "Also load what is left of backups that have lost their manifest.")
+  private boolean salvage;
 
   @Option(
       names = "--series",
@@ -86,8 +90,9 @@ public final class RestoreCommand implements Callable<Integer> {
       try (Repository repository = store.open(backup)) {
         restore(new RepositoryReadings(repository, manifestIn(repository), series, choice));
       }
-    } else if (cut != null || number != null || !series.isEmpty()) {
-      String option = cut != null ? "--cut" : number != null ? "--backup" : "--series";
+    } else if (cut != null || number != null || salvage || !series.isEmpty()) {
+      String option =
+          cut != null ? "--cut" : number != null ? "--backup" : salvage ? "--salvage" : "--series";
       throw new IOException(option + " needs a repository, and " + backup + " is none");
     } else {
       restore(new FileReadings(Path.of(backup), choice));
@@ -96,30 +101,48 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private Manifest manifestIn(Repository repository) throws IOException {
-    if (number != null && cut != null) {
-      throw new IllegalArgumentException("give either --backup or --cut");
+    if ((number != null && cut != null) || (salvage && (number != null || cut != null))) {
+      throw new IllegalArgumentException("give only one of --backup, --cut and --salvage");
     }
-    return number != null
-        ? repository.findByNumber(number)
-        : repository.find(cut == null ? OptionalLong.empty() : OptionalLong.of(cut));
+    if (number != null) {
+      return repository.findByNumber(number);
+    }
+    if (cut != null) {
+      return repository.findByCut(cut);
+    }
+    return salvage ? repository.salvage(Progress::say) : repository.findNewest(Progress::say);
   }
 
   private void restore(SavedReadings saved) throws IOException {
-    if (dryRun) {
-      Gridfold client = merge || cluster.namesNodes() ? cluster.connect() : null;
-      RestorePlan plan = plan(saved, client != null ? Retention.ofAll(client) : Map.of());
-      if (client != null) {
-        requireTagsFit(plan, client);
-      }
-      saved.verify(plan);
-      plan.requireSomeKept();
-    } else {
-      load(saved);
-    }
+    List<String> refusing = dryRun ? check(saved) : load(saved);
     saved.requireWhole();
+    if (!refusing.isEmpty()) {
+      throw new IOException(
+          refusing.stream()
+              .map(name ->
+                  ("%1$s %2$s the times that another restore has not loaded. Finish that one with"
+                          + " --merge, or do without them by DELETE /v1/datasets/%1$s/restore")
+                      .formatted(name, dryRun ? "would still refuse" : "still refuses"))
+              .collect(Collectors.joining(".\n")));
+    }
   }
 
-  private void load(SavedReadings saved) throws IOException {
+  /** Gives the datasets that would still refuse some times. */
+  private List<String> check(SavedReadings saved) throws IOException {
+    Gridfold client = merge || cluster.namesNodes() ? cluster.connect() : null;
+    Listing listing = client != null ? Listing.of(client) : Listing.NONE;
+    RestorePlan plan = plan(saved, listing.retentions());
+    if (client != null) {
+      requireTagsFit(plan, client);
+    }
+    saved.verify(plan);
+    plan.requireSomeKept();
+    var reach = new RestoreReach(saved, plan, choice);
+    return plan.datasets().stream().filter(one -> !reach.awaited(one, listing).isEmpty()).toList();
+  }
+
+  /** Gives the datasets that still refuse some times. */
+  private List<String> load(SavedReadings saved) throws IOException {
     try (var uploader = Uploader.connect(cluster, parallel, Duration.ofMinutes(10))) {
       Gridfold client = uploader.cluster();
       Listing before = Listing.of(client);
@@ -146,21 +169,17 @@ public final class RestoreCommand implements Callable<Integer> {
         made.requireSame(plan.datasets(), checked);
         requireRetentions(missing, made);
         var packer = new Packer(uploader, made::id);
-        Map<String, String> ids =
-            plan.datasets().stream().collect(Collectors.toMap(name -> name, made::id));
-        saved.onTargets(client, ids);
         marks.adopt(made);
         saved.load(packer, made, marks);
         Listing after = list(client);
         after.requireSame(plan.datasets(), made);
-        marks.sayWhatIsLeft(after);
         uploader.requireSomeStored();
-        saved.onLoaded(client, ids);
         Progress.say(
             "Restored "
                 + progress.summary(saved.distinct(uploader.acknowledgedRows()))
                 + uploader.expiredNote()
                 + ".");
+        return plan.datasets().stream().filter(one -> !after.marks(one).all().isEmpty()).toList();
       } catch (GridfoldException | BadInputException e) {
         throw new IOException(
             e.getMessage() + "\nRun the restore again with --merge to finish.", e);
@@ -190,25 +209,9 @@ public final class RestoreCommand implements Callable<Integer> {
   private static void create(
       Gridfold client, String dataset, Retention retention, @Nullable Tags tags) {
     String query = retention.isForever() ? "" : "?retention=" + retention.millis() + "ms";
-    Supplier<?> untagged =
-        () -> client.request("PUT", Query.of(dataset).datasetPath() + query, null);
-    if (tags == null) {
-      persist(untagged);
-      return;
-    }
-    try {
-      persist(() ->
-          client.request(
-              "PUT", Query.of(dataset).path("tags") + query, TagsJson.write(tags).toString()));
-    } catch (GridfoldException e) {
-      if (e.status() != 400) {
-        throw e;
-      }
-      // A node of 0.5.0 takes no retention with a declaration, and going back to it takes a
-      // restore.
-      persist(untagged);
-      persist(() -> DeclaredTags.add(client, dataset, tags));
-    }
+    String path = tags == null ? Query.of(dataset).datasetPath() : Query.of(dataset).path("tags");
+    String body = tags == null ? null : TagsJson.write(tags).toString();
+    persist(() -> client.request("PUT", path + query, body));
   }
 
   /** Setting a retention now could drop the readings of a feed that made the dataset first. */
@@ -220,7 +223,7 @@ public final class RestoreCommand implements Callable<Integer> {
             .toList();
     if (!others.isEmpty()) {
       throw new IllegalStateException(
-          "another client, or a leader that is not yet upgraded, has just made "
+          "another client has just made "
               + String.join(", ", others)
               + " with another retention. No reading was restored. Set it with 'gridfold"
               + " retention' if you want it, and run the restore again with --merge");

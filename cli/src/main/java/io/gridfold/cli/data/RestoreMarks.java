@@ -19,10 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Has a cluster refuse queries of the times that a restore has yet to load. A mark names its source
@@ -34,7 +31,6 @@ final class RestoreMarks {
   static final int MOST_PERIODS = 64;
 
   private static final int MOST_SOURCES = 20;
-  private static final Pattern SOURCE = Pattern.compile("(.+)\\.([0-9]{1,18})");
 
   /** One that this restore may end. */
   private record Mark(String dataset, String datasetId, String source) {}
@@ -43,6 +39,7 @@ final class RestoreMarks {
   private final SavedReadings saved;
   private final RestorePlan plan;
   private final RestoreChoice choice;
+  private final RestoreReach reach;
   private final LoadedTimes loaded;
   private final Map<Mark, Periods> missing = new LinkedHashMap<>();
   private Map<String, Long> horizons = Map.of();
@@ -52,6 +49,7 @@ final class RestoreMarks {
     this.saved = saved;
     this.plan = plan;
     this.choice = choice;
+    reach = new RestoreReach(saved, plan, choice);
     loaded = new LoadedTimes(client, saved);
   }
 
@@ -102,7 +100,7 @@ final class RestoreMarks {
             .collect(Collectors.joining());
   }
 
-  /** Creates a dataset with its marks. It does nothing until every node has been upgraded. */
+  /** Creates a dataset with its marks. */
   void beginNew(String dataset, Retention retention) {
     String quantity = plan.quantities.getOrDefault(dataset, "");
     begin(
@@ -129,6 +127,7 @@ final class RestoreMarks {
           RestoreCommand.persist(
               () -> client.request("PUT", path(dataset, source, times) + parameters, tags)));
     } catch (GridfoldException e) {
+      // The next listing names a dataset that has just been deleted.
       if (e.status() != 404) {
         throw e;
       }
@@ -142,40 +141,19 @@ final class RestoreMarks {
   }
 
   private Map<Mark, Periods> ownMarks(Listing listing, String dataset) {
-    return listing
-        .unrestored()
-        .getOrDefault(dataset, Unrestored.NONE)
-        .bySource()
-        .entrySet()
-        .stream()
-        .filter(mark -> mayEnd(dataset, mark.getKey()))
+    return listing.marks(dataset).bySource().entrySet().stream()
+        .filter(mark -> reach.mayEnd(dataset, mark.getKey()))
         .collect(
             Collectors.toMap(
                 mark -> new Mark(dataset, listing.id(dataset), mark.getKey()),
                 Map.Entry::getValue));
   }
 
-  private boolean mayEnd(String dataset, String source) {
-    return Stream.of(source.split(",", -1)).skip(1).allMatch(word -> reaches(dataset, word));
-  }
-
-  private boolean reaches(String dataset, String word) {
-    Matcher source = SOURCE.matcher(word);
-    return source.matches()
-        && saved.sourcesOf(dataset).getOrDefault(source.group(1), -1L)
-            >= Long.parseLong(source.group(2));
-  }
-
   /** Takes each dataset's times of which the cluster has acknowledged every chosen reading. */
   void onWhole(Function<String, Periods> times) {
     var noted = new HashSet<String>();
     missing.replaceAll((mark, before) -> {
-      // What has left a window such as now-1d since the first run is no longer wanted.
-      boolean startsAlike = mark.source.startsWith(choice.startWord());
-      Periods whole =
-          times
-              .apply(mark.dataset)
-              .within(startsAlike ? Periods.of(0, choice.times().toMillis()) : choice.periods());
+      Periods whole = times.apply(mark.dataset).within(reach.timesFor(mark.source));
       if (!before.within(whole).isEmpty()) {
         if (noted.add(mark.dataset)) {
           var tooOld = Periods.of(0, horizons.getOrDefault(mark.dataset, 0L));
@@ -193,28 +171,11 @@ final class RestoreMarks {
   void sayLoadedFrom(long fromMillis, Listing listing) {
     Periods times = Periods.of(fromMillis, choice.times().toMillis());
     String line =
-        plan.datasets().stream().allMatch(one -> awaited(one, listing).within(times).isEmpty())
+        plan.datasets().stream()
+                .allMatch(one -> reach.awaited(one, listing).within(times).isEmpty())
             ? "The data are whole from %s on."
             : "This backup is loaded from %s on, but some of those times await another restore.";
     Progress.say(line.formatted(Instant.ofEpochMilli(fromMillis)));
-  }
-
-  private Periods awaited(String dataset, Listing listing) {
-    return Stream.of(listing.unrestored(), plan.unrestored)
-        .flatMap(
-            marks -> marks.getOrDefault(dataset, Unrestored.NONE).bySource().entrySet().stream())
-        .filter(mark -> !mayEnd(dataset, mark.getKey()))
-        .map(Map.Entry::getValue)
-        .reduce(Periods.NONE, Periods::plus);
-  }
-
-  void sayWhatIsLeft(Listing listing) {
-    plan.datasets().stream()
-        .filter(one -> !listing.unrestored().getOrDefault(one, Unrestored.NONE).all().isEmpty())
-        .forEach(one ->
-            Progress.say(
-                "%1$s still refuses the times that another restore has not loaded. Finish that one with --merge, or do without them by DELETE /v1/datasets/%1$s/restore."
-                    .formatted(one)));
   }
 
   private static String path(String dataset, String source, Periods times) {

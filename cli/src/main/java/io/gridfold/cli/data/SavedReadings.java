@@ -1,7 +1,6 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
-import io.gridfold.client.Gridfold;
 import io.gridfold.reading.Periods;
 import java.io.IOException;
 import java.util.Map;
@@ -35,12 +34,6 @@ interface SavedReadings {
 
   /** Names the readings of all times that a dataset is filled from, with no underscore. */
   String contentOf(String dataset);
-
-  /** Hears which datasets of which cluster are about to be filled. */
-  default void onTargets(Gridfold cluster, Map<String, String> ids) {}
-
-  /** The same, once the cluster has acknowledged all that was loaded. */
-  default void onLoaded(Gridfold cluster, Map<String, String> ids) {}
 
   /**
    * Stores every reading, but perhaps not those before their datasets' horizons, and says which

@@ -27,7 +27,6 @@ public final class ClusterState {
 
   /** Of the readings that a dataset had just after a fall, it has dropped those before this. */
   public static long droppedBefore(Service.DatasetInfo dataset, int fall) {
-
     return dataset.fallenHorizons().entrySet().stream()
         .filter(later -> later.getKey() > fall)
         .map(Map.Entry::getValue)
@@ -42,23 +41,16 @@ public final class ClusterState {
     return new Sighting(cluster, moment, idOf(dataset), lastFall(dataset), dataset.horizonMillis());
   }
 
-  /** The earliest moment of a dataset that this cluster can still name. */
-  Sighting firstSight(Service.DatasetInfo dataset) {
-    long cut = catalog.births().getOrDefault(dataset.name(), 0L);
-    long writer = catalog.writerOf(cut);
-    return cut == 0 || writer == 0
-        ? sight(dataset)
-        : new Sighting(cluster, new Moment(cut, writer), idOf(dataset), 0, 0);
-  }
-
-  /** Whether it is of this history, which then knows whether the dataset has been deleted. */
-  boolean knows(Sighting sighting) {
-    return sighting.cluster().equals(cluster) && sighting.at().leadsTo(catalog);
-  }
-
   /** The very dataset that was seen. Null if that is deleted, or of another history. */
   Service.@Nullable DatasetInfo find(Sighting sighting) {
-    return knows(sighting) ? byId.get(sighting.id()) : null;
+    return sighting.cluster().equals(cluster) && sighting.at().leadsTo(catalog)
+        ? byId.get(sighting.id())
+        : null;
+  }
+
+  /** The dataset of a series that is known to be of this history. Null if that is deleted. */
+  Service.@Nullable DatasetInfo sourceOf(Series series) {
+    return series.deleted() ? null : byId.get(series.source().id());
   }
 
   Service.@Nullable DatasetInfo named(String name) {

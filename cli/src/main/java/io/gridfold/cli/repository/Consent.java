@@ -20,37 +20,49 @@ final class Consent {
   /** The ids of the series that may lose readings to a shorter keep. */
   private final Set<String> shortened = new HashSet<>();
 
-  /** Asks at once, so that nobody has to wait for the question until all has been fetched. */
+  /**
+   * Asks at once, so that nobody has to wait for the question until all has been fetched.
+   *
+   * @param all the last backup's series, as this state has judged them
+   */
   Consent(
       BackupRun.Operator operator,
       Manifest last,
-      BackupRun.Order order,
-      Lineage lineage,
-      ClusterState state,
-      long nowMillis) {
-    List<Series> all = lineage.judged();
+      Keeping wanted,
+      List<Series> all,
+      ClusterState state) {
     this.operator = operator;
     this.last = last;
-    List<Series> purged =
-        order.purged().stream().flatMap(name -> toPurge(name, all, state).stream()).toList();
-    var gone = new HashSet<>(idsOf(purged));
-    purged.forEach(series -> series.objects().forEach(object -> gone.add(object.key())));
-    wanted = new Keeping(order.keepMillis(), gone, nowMillis);
+    this.wanted = wanted;
     if (wanted.keepMillis() < last.keepMillis()) {
-      ask(losses(all, state, lineage.restores));
+      ask(losses(all, state));
     }
-    if (!purged.isEmpty()) {
-      operator.confirmPurge(purged);
+    if (!wanted.purged().isEmpty()) {
+      operator.confirmPurge(
+          all.stream().filter(series -> wanted.purged().contains(series.id())).toList());
     }
   }
 
+  /** The ids of the deleted series of some names. */
+  static Set<String> toPurge(Set<String> names, List<Series> all) {
+    List<Series> chosen =
+        all.stream().filter(series -> series.deleted() && names.contains(series.name())).toList();
+    for (String name : names) {
+      if (chosen.stream().noneMatch(series -> series.name().equals(name))) {
+        throw new IllegalArgumentException(
+            "--purge takes a deleted dataset, and the newest backup has none named " + name);
+      }
+    }
+    return idsOf(chosen);
+  }
+
   /** What the backup keeps. It asks again if the cluster has since put other series at stake. */
-  List<Series> keep(List<Series> all, ClusterState state, Restores restores) {
-    List<Series> losses = losses(all, state, restores);
+  List<Series> keep(List<Series> all, ClusterState state) {
+    List<Series> losses = losses(all, state);
     if (!shortened.containsAll(idsOf(losses))) {
       ask(losses);
     }
-    return wanted.apply(all, state, restores);
+    return wanted.apply(all, state);
   }
 
   private void ask(List<Series> losses) {
@@ -59,30 +71,17 @@ final class Consent {
   }
 
   /** Each with the objects that lose some or all of their readings. */
-  private List<Series> losses(List<Series> all, ClusterState state, Restores restores) {
+  private List<Series> losses(List<Series> all, ClusterState state) {
     var keptFrom = new HashMap<String, Long>();
-    wanted.apply(all, state, restores).stream()
+    wanted.apply(all, state).stream()
         .flatMap(series -> series.objects().stream())
         .forEach(object -> keptFrom.put(object.key(), object.fromMillis()));
     Predicate<HourObject> loses =
         object -> keptFrom.getOrDefault(object.key(), Long.MAX_VALUE) > object.fromMillis();
-    return new Keeping(last.keepMillis(), wanted.purged(), wanted.nowMillis())
-        .apply(all, state, restores).stream()
-            .map(series -> series.with(series.objects().stream().filter(loses).toList()))
-            .filter(series -> !series.objects().isEmpty())
-            .toList();
-  }
-
-  /** The deleted series of a name. If no dataset has the name, a lost cluster's too. */
-  private static List<Series> toPurge(String name, List<Series> all, ClusterState state) {
-    List<Series> named = all.stream().filter(series -> series.name().equals(name)).toList();
-    List<Series> chosen =
-        state.named(name) == null ? named : named.stream().flatMap(Series::deletedPart).toList();
-    if (chosen.isEmpty()) {
-      throw new IllegalArgumentException(
-          "--purge takes a deleted dataset, and the newest backup has none named " + name);
-    }
-    return chosen;
+    return wanted.with(last.keepMillis()).apply(all, state).stream()
+        .map(series -> series.only(loses))
+        .filter(series -> !series.objects().isEmpty())
+        .toList();
   }
 
   private static Set<String> idsOf(List<Series> some) {

@@ -20,11 +20,16 @@ public final class DamagedObjectException extends IOException {
     return getCause() != null;
   }
 
+  /** Whether the store has only put it away. */
+  public boolean isArchived() {
+    return getCause() instanceof ArchivedException;
+  }
+
   /** This and the damage to another copy, which may pass if either does. */
   DamagedObjectException and(DamagedObjectException other) {
     String both = getMessage() + ", and " + other.getMessage();
-    return mayPass() || other.mayPass()
-        ? new DamagedObjectException(both, this)
+    return (mayPass() ? this : other).getCause() instanceof IOException failedRead
+        ? new DamagedObjectException(both, failedRead)
         : new DamagedObjectException(both);
   }
 }

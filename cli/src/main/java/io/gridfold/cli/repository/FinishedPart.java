@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * One part of a backup that has no manifest yet. It holds its hours' readings from after one cut up
  * to another, so a later run need only top it up.
  *
- * @param mends whether it has only some of those readings, to replace damaged objects
+ * @param mends whether it has only some of those readings, for the hours of damaged objects
  * @param objects by their datasets' ids
  * @param datasets a series with no objects for each of those, in case the manifest is lost
  */
@@ -36,10 +36,7 @@ record FinishedPart(
     for (Service.DatasetInfo dataset : state.catalog.datasets()) {
       if (all.containsKey(state.idOf(dataset))) {
         Sighting now = state.sight(dataset);
-        described.put(
-            now.id(),
-            Series.begin(dataset, state.firstSight(dataset), now)
-                .continued(dataset, now, List.of()));
+        described.put(now.id(), Series.of(dataset, now, List.of()));
       }
     }
     return new FinishedPart(cluster, hours, mends, since, state.moment, all, described);

@@ -4,8 +4,6 @@ import io.gridfold.reading.Hours;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /** A manifest as release 0.5.0 wrote it, when a series had no id of its own. */
@@ -33,28 +31,6 @@ record FirstFormat(
 
   record OldObject(String key, long hour, long bytes, long rows, long fromMillis) {}
 
-  /** A restore's note, with the ids of the datasets that it began to fill, by their names. */
-  record Note(Moment at, Map<String, String> ids) {
-    List<Restores.Restore> restores(List<Series> all, String cluster) {
-      return all.stream()
-          .flatMap(series ->
-              targetOf(series, cluster)
-                  .map(target -> Restores.Restore.of(target, List.of(series), false, 0))
-                  .stream())
-          .toList();
-    }
-
-    /** It filled them from the series of those names, but not from one that was begun later. */
-    private Optional<Sighting> targetOf(Series series, String cluster) {
-      Sighting source = series.source();
-      return Optional.ofNullable(ids.get(series.name()))
-          .map(Integer::parseInt)
-          .filter(id -> !source.cluster().equals(cluster) || source.id() <= id)
-          .filter(_ -> series.id().startsWith(MARK))
-          .map(id -> new Sighting(cluster, at, id, 0, 0));
-    }
-  }
-
   /** Begins the ids of the series that were begun in this format. */
   private static final String MARK = "v1-";
 
@@ -64,21 +40,11 @@ record FirstFormat(
     for (OldSeries old : series) {
       // Two histories of one cluster may have the same dataset.
       String dataset = old.cluster + "/" + old.id + "/" + old.name;
-      // That release took all series of one name for one dataset.
-      List<Sighting> kin =
-          series.stream()
-              .skip(all.size() + 1L)
-              .filter(one -> one.name.equals(old.name))
-              .map(OldSeries::source)
-              .toList();
       all.add(
           new Series(
               MARK + Series.idFrom(dataset + "/" + seen.merge(dataset, 1, Integer::sum)),
               old.name,
-              MARK + old.name,
               old.source(),
-              old.source(),
-              kin,
               false,
               old.retentionMillis,
               old.tags,
@@ -100,6 +66,6 @@ record FirstFormat(
                   .toList()));
     }
     return new Manifest(
-        Manifest.FORMAT, number, cluster, cut, writer, madeAt, keepMillis, all, "", Set.of());
+        format, number, cluster, cut, writer, madeAt, keepMillis, all, "", Set.of());
   }
 }

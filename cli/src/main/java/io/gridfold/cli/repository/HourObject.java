@@ -9,8 +9,8 @@ import java.time.Instant;
  *
  * @param hour its number, from 1970 on
  * @param fromMillis its earlier readings are no longer kept; 0 while all are
- * @param asideMillis its earlier readings are set aside, since a related dataset has dropped those
- *     times; or 0
+ * @param asideMillis 0, unless release 0.5.1 has set its earlier readings aside, since a dataset of
+ *     another history had dropped those times
  * @param untilMillis all its readings are earlier
  * @param cut it was fetched at this cut or a later one
  * @param lastFall the number of the last fall of its dataset's horizon before it was fetched
@@ -29,9 +29,9 @@ public record HourObject(
   /** What the operator has done with its readings. A plain restore loads only the living. */
   public enum Fate {
     LIVING,
-    /** A related dataset was deleted, but nothing proves that it had these readings. */
+    /** Release 0.5.1 saw a deletion of a dataset that may not have had these readings. */
     SET_ASIDE,
-    /** A dataset that had them all was deleted. */
+    /** Their dataset was deleted. */
     DELETED
   }
 
@@ -52,22 +52,11 @@ public record HourObject(
     return fate == Fate.LIVING && asideMillis < untilMillis;
   }
 
-  boolean isWithin(long leastMillis, long endMillis) {
-    return keptFromMillis() >= leastMillis && untilMillis <= endMillis;
-  }
-
   HourObject keptFrom(long millis) {
     return millis <= keptFromMillis()
         ? this
         : new HourObject(
             key, hour, bytes, rows, millis, asideMillis, untilMillis, cut, lastFall, fate);
-  }
-
-  HourObject asideBefore(long millis) {
-    return millis <= Math.max(keptFromMillis(), asideMillis)
-        ? this
-        : new HourObject(
-            key, hour, bytes, rows, fromMillis, millis, untilMillis, cut, lastFall, fate);
   }
 
   HourObject with(Fate newFate) {

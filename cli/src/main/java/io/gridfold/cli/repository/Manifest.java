@@ -9,10 +9,11 @@ import java.util.stream.Stream;
  * One backup: every object that a restore of its cut needs.
  *
  * @param writer of its cut, as {@link io.gridfold.api.Service.Catalog#writerOf} gives it
+ * @param madeAt when its run began, by the cluster's clocks if they agreed
  * @param keepMillis how long readings stay after their cluster has dropped them, by their age
  * @param series the one that was added to last comes last
  * @param checkedUpTo where the next backup goes on with its {@link Scrub}
- * @param damaged the keys of the objects that were found damaged, and could not be replaced
+ * @param damaged the keys of the objects that were found damaged, and have not been given up
  */
 public record Manifest(
     int format,
@@ -25,7 +26,7 @@ public record Manifest(
     List<Series> series,
     String checkedUpTo,
     Set<String> damaged) {
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
   static final Manifest NONE =
       new Manifest(FORMAT, 0, "", Cuts.EVER, 0, "", 0, List.of(), "", Set.of());
 
@@ -33,9 +34,32 @@ public record Manifest(
     return series.stream().flatMap(one -> one.objects().stream());
   }
 
-  Manifest with(long newKeepMillis, List<Series> others) {
+  /** For a backup that has lost its own. It is of no one cut. */
+  static Manifest salvaged(int number, List<Series> series) {
+    long cut = series.stream().mapToLong(one -> one.source().at().cut()).max().orElse(0);
+    return new Manifest(FORMAT, number, "", cut, 0, "", 0, List.copyOf(series), "", Set.of());
+  }
+
+  public boolean isSalvaged() {
+    return number > 0 && cluster.isEmpty();
+  }
+
+  Manifest with(long newKeepMillis) {
     return new Manifest(
-        format, number, cluster, cut, writer, madeAt, newKeepMillis, others, checkedUpTo, damaged);
+        format, number, cluster, cut, writer, madeAt, newKeepMillis, series, checkedUpTo, damaged);
+  }
+
+  /**
+   * Whether a plain restore gives just the datasets of its cut, and all else is deleted. Earlier
+   * releases also kept the series of lost clusters and of older folders alive.
+   */
+  boolean isOfOneHistory() {
+    List<Sighting> sources =
+        series.stream().filter(one -> !one.deleted()).map(Series::source).toList();
+    return series.stream().allMatch(Series::isUndivided)
+        && sources.stream().map(Sighting::id).distinct().count() == sources.size()
+        && sources.stream()
+            .allMatch(one -> one.cluster().equals(cluster) && one.at().equals(moment()));
   }
 
   /** Whether its run knew of no damage. */

@@ -49,6 +49,8 @@ public final class ObjectReader {
       Frames.read(object, this::fill, sink);
     } catch (DamagedObjectException e) {
       throw e;
+    } catch (ArchivedException e) {
+      throw new DamagedObjectException(object + ", is archived", e);
     } catch (IOException e) {
       // While the whole store is away, no object is to blame.
       repository.requireInReach();

@@ -27,7 +27,7 @@ public interface ObjectStore extends Closeable {
 
   /**
    * A range, or less where the object ends. Throws {@link NoSuchFileException} if there is no such
-   * object.
+   * object, and {@link ArchivedException} if it must be thawed first.
    */
   byte[] read(String key, long offset, int length) throws IOException;
 

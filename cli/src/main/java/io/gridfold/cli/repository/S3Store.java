@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -39,16 +41,21 @@ import software.amazon.awssdk.utils.Md5Utils;
 public final class S3Store implements ObjectStore {
   public static final String SCHEME = "s3://";
   private static final int MOST_ATTEMPTS = 8;
+  private static final String NO_SUCH_UPLOAD = "NoSuchUpload";
+  private static final Set<String> REFUSED_CREDENTIALS =
+      Set.of("AccessDenied", "InvalidAccessKeyId", "SignatureDoesNotMatch");
 
   private final S3Client s3;
   private final String bucket;
   private final String prefix;
+  private final String region;
 
   /** With no endpoint, it is that of Amazon's region. */
   public S3Store(String url, @Nullable URI endpoint, String region, AwsCredentials credentials) {
     String[] names = url.substring(SCHEME.length()).replaceAll("/+$", "").split("/", 2);
     bucket = names[0];
     prefix = names.length == 1 ? "" : names[1] + "/";
+    this.region = region;
     if (bucket.isEmpty()) {
       throw new IllegalArgumentException(url + " names no bucket; give s3://BUCKET/PREFIX");
     }
@@ -73,12 +80,16 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public NavigableMap<String, Long> list(String folder) throws IOException {
+    return sizes(folder + "/");
+  }
+
+  private NavigableMap<String, Long> sizes(String start) throws IOException {
     return call(
         "list",
-        folder,
+        start,
         () -> {
           var sizes = new TreeMap<String, Long>();
-          s3.listObjectsV2Paginator(ask -> ask.bucket(bucket).prefix(prefix + folder + "/"))
+          s3.listObjectsV2Paginator(ask -> ask.bucket(bucket).prefix(prefix + start))
               .contents()
               .forEach(object -> sizes.put(object.key().substring(prefix.length()), object.size()));
           return sizes;
@@ -97,6 +108,9 @@ public final class S3Store implements ObjectStore {
       if (statusOf(e) == 416) {
         return new byte[0];
       }
+      if (codeOf(e).equals("InvalidObjectState")) {
+        throw new ArchivedException(this + "/" + key, e);
+      }
       throw failure("read", key, e);
     }
   }
@@ -111,6 +125,7 @@ public final class S3Store implements ObjectStore {
     private final String key;
     private final List<CompletedPart> parts = new ArrayList<>();
     private @Nullable String id;
+    private long bytes;
 
     Multipart(String key) {
       this.key = key;
@@ -141,6 +156,7 @@ public final class S3Store implements ObjectStore {
                               .contentMD5(Md5Utils.md5AsBase64(piece)),
                       RequestBody.fromBytes(piece)));
       parts.add(CompletedPart.builder().partNumber(number).eTag(sent.eTag()).build());
+      bytes += piece.length;
     }
 
     @Override
@@ -152,16 +168,28 @@ public final class S3Store implements ObjectStore {
       if (piece.length > 0) {
         append(piece);
       }
-      call(
-          "write",
-          key,
-          () ->
-              s3.completeMultipartUpload(ask ->
-                  ask.bucket(bucket)
-                      .key(prefix + key)
-                      .uploadId(id)
-                      .multipartUpload(all -> all.parts(parts))));
+      try {
+        call(
+            "write",
+            key,
+            () ->
+                s3.completeMultipartUpload(ask ->
+                    ask.bucket(bucket)
+                        .key(prefix + key)
+                        .uploadId(id)
+                        .multipartUpload(all -> all.parts(parts))));
+      } catch (IOException e) {
+        // An earlier try whose reply was lost may have ended the upload.
+        if (!codeOf(e.getCause()).equals(NO_SUCH_UPLOAD) || !isWhole()) {
+          throw e;
+        }
+      }
       id = null;
+    }
+
+    /** No other upload has this key, so the size tells. */
+    private boolean isWhole() throws IOException {
+      return sizes(key).getOrDefault(key, -1L) == bytes;
     }
 
     @Override
@@ -179,10 +207,18 @@ public final class S3Store implements ObjectStore {
       return true;
     } catch (SdkException | UncheckedIOException e) {
       if (statusOf(e) == 412) {
-        // An earlier try of this very request may have got through.
-        return Arrays.equals(bytes, read(key, 0, bytes.length + 1));
+        return holds(key, bytes);
       }
       throw failure("write", key, e);
+    }
+  }
+
+  /** An earlier try of the very request that was refused may have got through. */
+  private boolean holds(String key, byte[] bytes) throws IOException {
+    try {
+      return Arrays.equals(bytes, read(key, 0, bytes.length + 1));
+    } catch (ArchivedException _) {
+      return false;
     }
   }
 
@@ -198,7 +234,11 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public void delete(String key) throws IOException {
-    call("delete", key, () -> s3.deleteObject(ask -> ask.bucket(bucket).key(prefix + key)));
+    remove(
+        "delete",
+        "NoSuchKey",
+        key,
+        () -> s3.deleteObject(ask -> ask.bucket(bucket).key(prefix + key)));
   }
 
   @Override
@@ -223,10 +263,23 @@ public final class S3Store implements ObjectStore {
   }
 
   private void abort(String key, String id) throws IOException {
-    call(
+    remove(
         "discard",
+        NO_SUCH_UPLOAD,
         key,
         () -> s3.abortMultipartUpload(ask -> ask.bucket(bucket).key(prefix + key).uploadId(id)));
+  }
+
+  /** What is gone already may have been removed by an earlier try, whose reply was lost. */
+  private void remove(String verb, String codeIfGone, String key, Supplier<?> request)
+      throws IOException {
+    try {
+      call(verb, key, request);
+    } catch (IOException e) {
+      if (!codeOf(e.getCause()).equals(codeIfGone)) {
+        throw e;
+      }
+    }
   }
 
   private <T> T call(String verb, String key, Supplier<T> request) throws IOException {
@@ -250,15 +303,32 @@ public final class S3Store implements ObjectStore {
                 + refusal.awsErrorDetails().errorCode()
                 + ")"
             : e.getMessage();
-    return new IOException(
-        "cannot %s %s/%s: %s%s"
-            .formatted(
-                verb,
-                this,
-                key,
-                statusOf(e) == 403 ? "the server refuses the credentials. " : "",
-                cause),
-        e);
+    return new IOException("cannot %s %s/%s: %s%s".formatted(verb, this, key, hint(e), cause), e);
+  }
+
+  private String hint(RuntimeException e) {
+    if (!(e instanceof S3Exception refusal)) {
+      return "";
+    }
+    String own =
+        refusal
+            .awsErrorDetails()
+            .sdkHttpResponse()
+            .firstMatchingHeader("x-amz-bucket-region")
+            .orElse(region);
+    if (!own.equals(region)) {
+      return "the bucket is in %1$s, and not in %2$s. Give --region %1$s. ".formatted(own, region);
+    }
+    if (refusal.statusCode() == 301 || codeOf(e).equals("AuthorizationHeaderMalformed")) {
+      return "the bucket may not be in %s. Give its region with --region. ".formatted(region);
+    }
+    return REFUSED_CREDENTIALS.contains(codeOf(e)) ? "the server refuses the credentials. " : "";
+  }
+
+  private static String codeOf(@Nullable Throwable e) {
+    return e instanceof S3Exception refusal
+        ? Objects.requireNonNullElse(refusal.awsErrorDetails().errorCode(), "")
+        : "";
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -19,8 +20,9 @@ import java.util.function.Predicate;
  * on its age.
  *
  * @param damage by the objects' keys
+ * @param archived how many the store would not give out. Nothing says that those are damaged
  */
-record Scrub(Map<String, DamagedObjectException> damage, String checkedUpTo) {
+record Scrub(Map<String, DamagedObjectException> damage, int archived, String checkedUpTo) {
   private static final int BACKUPS_A_ROUND = 30;
   private static final long LEAST_BYTES = 1L << 30;
 
@@ -35,15 +37,18 @@ record Scrub(Map<String, DamagedObjectException> damage, String checkedUpTo) {
    * more gaps like the one since the last backup. After that nothing can mend them.
    */
   static Set<String> aboutToLeave(Manifest last, ClusterState state, long keepMillis, Instant now) {
+    if (last.number() == 0) {
+      return Set.of();
+    }
     long aheadMillis = 2 * Duration.between(Instant.parse(last.madeAt()), now).toMillis();
     var keys = new HashSet<String>();
     for (Series series : last.series()) {
-      if (state.named(series.name()) instanceof Service.DatasetInfo dataset
+      if (state.sourceOf(series) instanceof Service.DatasetInfo dataset
           && dataset.retentionMillis() > 0
           && dataset.retentionMillis() < keepMillis) {
         for (HourObject object : series.objects()) {
           long leftMillis = object.keptFromMillis() - dataset.horizonMillis();
-          if (object.isLiving() && leftMillis >= 0 && leftMillis <= aheadMillis) {
+          if (leftMillis >= 0 && leftMillis <= aheadMillis) {
             keys.add(object.key());
           }
         }
@@ -83,14 +88,33 @@ record Scrub(Map<String, DamagedObjectException> damage, String checkedUpTo) {
       }
     }
     var reader = new ObjectReader(repository, chosen);
+    int archived = 0;
     for (HourObject object : chosen) {
       try {
         reader.checkNext();
       } catch (DamagedObjectException e) {
-        damage.put(object.key(), e);
+        if (!e.isArchived()) {
+          damage.put(object.key(), e);
+        } else if (last.format() == Manifest.FORMAT && last.damaged().contains(object.key())) {
+          // Release 0.5.1 called every archived object damaged, so its word does not count.
+          damage.put(
+              object.key(),
+              new DamagedObjectException(object + ", was found damaged before it was archived"));
+        } else {
+          archived++;
+        }
       }
     }
-    return new Scrub(damage, upTo);
+    return new Scrub(damage, archived, upTo);
+  }
+
+  void sayIfArchived(Consumer<String> notes) {
+    if (archived > 0) {
+      notes.accept(
+          ("Archived objects cannot be read, so only the size of %d was checked. A restore needs"
+                  + " them thawed by S3's RestoreObject.")
+              .formatted(archived));
+    }
   }
 
   private static String turnOf(HourObject object) {

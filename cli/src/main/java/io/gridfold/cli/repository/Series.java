@@ -9,14 +9,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * What a repository holds of one dataset in one history of one cluster.
+ * What a repository holds of one dataset. A later dataset of that name has another series.
  *
  * @param id the same in every manifest
- * @param family the same for series that may have copies of one another's readings
- * @param first the dataset as it was made, or else at its first backup, which older folders may
- *     still know
  * @param source the dataset, at the cut up to which the objects have its readings
- * @param kin the other datasets that may have had some of its readings
  * @param deleted whether a plain restore leaves all of it out
  * @param tags what the rows' codes mean, as {@link io.gridfold.reading.Tags#text} gives it
  * @param unrestored what its source had yet to get from a restore, as {@link
@@ -26,31 +22,24 @@ import java.util.stream.Stream;
 public record Series(
     String id,
     String name,
-    String family,
-    Sighting first,
     Sighting source,
-    List<Sighting> kin,
     boolean deleted,
     long retentionMillis,
     String tags,
     String unrestored,
     String quantity,
     List<HourObject> objects) {
-  static Series begin(Service.DatasetInfo dataset, Sighting first, Sighting source) {
-    String id = idFrom(Repository.randomName());
+  static Series of(Service.DatasetInfo dataset, Sighting source, List<HourObject> objects) {
     return new Series(
-        id,
+        idFrom(Repository.randomName()),
         dataset.name(),
-        id,
-        first,
         source,
-        List.of(),
         false,
         dataset.retentionMillis(),
         dataset.tags().text(),
-        "",
-        "",
-        List.of());
+        dataset.unrestored().text(),
+        dataset.quantity(),
+        objects);
   }
 
   /** Short enough to type. */
@@ -58,32 +47,12 @@ public record Series(
     return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString().substring(24);
   }
 
-  /** Brought up to a later cut of its source. */
-  Series continued(Service.DatasetInfo dataset, Sighting later, List<HourObject> added) {
-    return new Series(
-        id,
-        name,
-        family,
-        first,
-        later,
-        kin,
-        false,
-        dataset.retentionMillis(),
-        dataset.tags().text(),
-        dataset.unrestored().text(),
-        dataset.quantity(),
-        Stream.concat(objects.stream(), added.stream()).toList());
-  }
-
   /** With the objects of a later series of the same dataset, and what that one says of it. */
   Series continuedBy(Series later) {
     return new Series(
         id,
         name,
-        family,
-        first,
         later.source,
-        kin,
         false,
         later.retentionMillis,
         later.tags,
@@ -98,43 +67,11 @@ public record Series(
 
   private Series with(boolean isDeleted, List<HourObject> others) {
     return new Series(
-        id,
-        name,
-        family,
-        first,
-        source,
-        kin,
-        isDeleted,
-        retentionMillis,
-        tags,
-        unrestored,
-        quantity,
-        others);
-  }
-
-  Series related(String newFamily, List<Sighting> newKin) {
-    return new Series(
-        id,
-        name,
-        newFamily,
-        first,
-        source,
-        newKin,
-        deleted,
-        retentionMillis,
-        tags,
-        unrestored,
-        quantity,
-        objects);
+        id, name, source, isDeleted, retentionMillis, tags, unrestored, quantity, others);
   }
 
   public Series only(Predicate<HourObject> wanted) {
     return with(objects.stream().filter(wanted).toList());
-  }
-
-  /** With only the objects that have no reading outside these times. */
-  public Series within(long fromMillis, long untilMillis) {
-    return only(object -> object.isWithin(fromMillis, untilMillis));
   }
 
   /** What a plain restore loads of it, if anything. */
@@ -155,34 +92,24 @@ public record Series(
     return deleted || !left.isEmpty() ? Stream.of(with(true, left)) : Stream.empty();
   }
 
-  /** Its source and kin. */
-  Stream<Sighting> datasets() {
-    return Stream.concat(Stream.of(first, source), kin.stream());
+  /**
+   * Whether all its objects share its fate. Release 0.5.1 judged each by other series' datasets.
+   */
+  boolean isUndivided() {
+    return objects.stream()
+        .allMatch(object ->
+            deleted
+                ? object.fate() == Fate.DELETED
+                : object.fate() == Fate.LIVING && object.asideMillis() == 0);
   }
 
-  /**
-   * With its objects' fates as a cluster knows them. Deleting any of its datasets takes all of it
-   * out of a plain restore, and a later restore brings back just the objects that it chose.
-   */
-  Series judgedBy(ClusterState state, Restores all) {
-    Restores restores = all.of(this);
-    Restores living = restores.living(state);
-    boolean lives = state.find(first) != null || state.find(source) != null;
-    boolean ended = datasets().anyMatch(one -> state.knows(one) && state.find(one) == null);
-    boolean knowsSource = state.knows(source);
-    List<HourObject> judged =
-        objects.stream()
-            .map(object -> {
-              if (lives || living.asked(object).isPresent()) {
-                return object.with(Fate.LIVING);
-              }
-              if (knowsSource || restores.loaded(object).isPresent()) {
-                return object.with(Fate.DELETED);
-              }
-              return ended && object.isLiving() ? object.with(Fate.SET_ASIDE) : object;
-            })
-            .toList();
-    return with(!lives && living.all().isEmpty() && (ended || deleted), judged);
+  /** Marked as deleted if a later state of its history lacks its dataset. */
+  Series judgedBy(ClusterState state) {
+    return state.sourceOf(this) == null ? asDeleted() : this;
+  }
+
+  Series asDeleted() {
+    return with(true, objects.stream().map(object -> object.with(Fate.DELETED)).toList());
   }
 
   /** Counts those too that are held twice, or are no longer kept in an hour that still is. */

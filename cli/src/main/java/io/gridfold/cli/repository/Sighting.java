@@ -1,14 +1,9 @@
 package io.gridfold.cli.repository;
 
-import java.util.Comparator;
-
 /**
- * A dataset as a backup or a restore has seen it. It is the only way that a repository refers to
- * one, since a name passes to later datasets, and an id to those of other histories.
+ * A dataset as a backup has seen it. It is the only way that a repository refers to one, since a
+ * name passes to later datasets, and an id to those of other histories.
  *
  * @param lastFall the number of the last fall of its horizon by then
  */
-public record Sighting(String cluster, Moment at, int id, int lastFall, long horizonMillis) {
-  /** Within one history, the earliest first. */
-  static final Comparator<Sighting> ORDER = Comparator.comparingLong(one -> one.at.cut());
-}
+public record Sighting(String cluster, Moment at, int id, int lastFall, long horizonMillis) {}

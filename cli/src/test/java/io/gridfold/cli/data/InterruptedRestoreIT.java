@@ -175,35 +175,6 @@ class InterruptedRestoreIT {
     }
   }
 
-  @Test
-  void aNodeOfTheLastReleaseGetsThemOneAfterTheOther() throws Exception {
-    Tags tags = Tags.parse("class:car");
-    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
-      var client = io.gridfold.client.Gridfold.at(List.of(cluster.url(0))).build();
-      proxy.createContext(
-          "/",
-          exchange -> {
-            if (exchange.getRequestURI().toString().contains("/tags?retention")) {
-              reply(exchange, 400, "{}");
-            } else {
-              relay(exchange, client, () -> {}, () -> {});
-            }
-          });
-      proxy.start();
-      Gridfold.run(
-              "restore",
-              emptyBackup(tags),
-              "--url",
-              "http://127.0.0.1:" + proxy.getAddress().getPort())
-          .succeeded();
-      assertEquals(Map.of("city", new Retention(RETENTION_MILLIS)), Retention.ofAll(client));
-      assertEquals(tags, DeclaredTags.of(client, "city"));
-    } finally {
-      proxy.stop(0);
-    }
-  }
-
   private Path emptyBackup() throws IOException {
     return emptyBackup(Tags.NONE);
   }

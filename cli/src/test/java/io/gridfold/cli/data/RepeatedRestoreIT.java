@@ -182,7 +182,9 @@ class RepeatedRestoreIT {
         new CommandLine(new RestoreCommand())
             .setExecutionExceptionHandler((_, _, _) -> 1)
             .execute(line.toArray(String[]::new));
-    assertEquals(writesLeft.get() < 0 ? 1 : 0, status, where);
+    boolean brokeOff = writesLeft.get() < 0;
+    boolean refuses = cluster.get(0, "/v1/datasets/" + name + "/aggregate").statusCode() == 503;
+    assertEquals(brokeOff || refuses ? 1 : 0, status, where);
     for (int age : ages) {
       int due = keepsOnlyNew && age > OLD ? 0 : BACKUPS.get(number - 1).get(age);
       int count = count(name, age);
@@ -193,7 +195,7 @@ class RepeatedRestoreIT {
         opened.merge(day, due, Math::max);
       } else {
         assertTrue(
-            before.get(age) < 0 || (status != 0 && opened.getOrDefault(day, 0) < due),
+            before.get(age) < 0 || (brokeOff && opened.getOrDefault(day, 0) < due),
             "day " + age + " is closed again after " + where);
       }
     }

@@ -90,23 +90,49 @@ class UnfinishedRestoreIT {
 
       Path file = dir.resolve("half.backup");
       Gridfold.run("backup", file, "--url", next.urls()).succeeded();
-      Gridfold.run("restore", file, "--merge", "--url", next.urls()).succeeded();
+      for (String option : List.of("--merge", "--as=half")) {
+        assertLeavesMarks("restore", file, option, "--dry-run", "--url", next.urls());
+        assertLeavesMarks("restore", file, option, "--url", next.urls());
+      }
       assertRefuses(next, "speed");
-      assertTrue(
-          Gridfold.run("restore", file, "--as=half", "--url", next.urls())
-              .err()
-              .contains("still refuses"));
       assertRefuses(next, "half");
 
       Files.move(away, object);
-      Gridfold.run("backup", "--to", repository, "--url", next.urls()).succeeded();
-      Gridfold.run("restore", repository, "--merge", "--url", next.urls()).succeeded();
-      Gridfold.run("restore", repository, "--dataset=speed", "--as=whole", "--url", next.urls())
-          .succeeded();
-      for (String name : List.of("speed", "whole")) {
+      Gridfold.run("backup", "--to", repository, "--url", cluster.urls()).succeeded();
+      for (String option : List.of("--dataset=speed", "--as=half")) {
+        Gridfold.run("restore", repository, "--merge", option, "--dry-run", "--url", next.urls())
+            .succeeded();
+        Gridfold.run("restore", repository, "--merge", option, "--url", next.urls()).succeeded();
+      }
+      for (String name : List.of("speed", "half")) {
         assertEquals(4, next.totals(0, name).get("count").asInt());
       }
     }
+  }
+
+  @Test
+  void aMergeFailsWhileALostBackupsMarksRemainAndASalvageEndsThem() throws Exception {
+    cluster.write(0, "speed", Samples.csv(0, 1));
+    Gridfold.run("backup", "--to", repository, "--full", "--url", cluster.urls()).succeeded();
+    Path away = Files.move(repository.resolve("readings"), dir.resolve("away"));
+    assertEquals(
+        1, Gridfold.run("restore", repository, "--as=back", "--url", cluster.urls()).status());
+    Files.move(away, repository.resolve("readings"));
+    Files.delete(repository.resolve("manifests/00000002.json.gz"));
+    Files.delete(repository.resolve("copies/00000002.json.gz"));
+    assertLeavesMarks(
+        "restore", repository, "--as=back", "--merge", "--backup=1", "--url", cluster.urls());
+    assertRefuses(cluster, "back");
+    Gridfold.run(
+            "restore", repository, "--as=back", "--merge", "--salvage", "--url", cluster.urls())
+        .succeeded();
+    assertEquals(4, cluster.totals(0, "back").get("count").asInt());
+  }
+
+  private static void assertLeavesMarks(Object... restore) throws Exception {
+    var result = Gridfold.run(restore);
+    assertEquals(1, result.status(), result.err());
+    assertTrue(result.err().contains("still refuse"), result.err());
   }
 
   @Test
@@ -263,20 +289,6 @@ class UnfinishedRestoreIT {
           .filter(file -> file.toString().contains("2020-01/02T00"))
           .findAny()
           .orElseThrow();
-    }
-  }
-
-  @Test
-  void aDeletionCountsThoughTheRepositoryTookNoNote() throws Exception {
-    try (var next = TestCluster.start(dir.resolve("new"), 1)) {
-      Path obstacle = Files.createFile(repository.resolve("restores"));
-      Gridfold.run("restore", repository, "--url", next.urls()).succeeded();
-      Files.delete(obstacle);
-      Gridfold.run("delete", "speed", "--yes", "--url", next.urls()).succeeded();
-      next.write(0, "speed", Samples.csv(0, 1));
-      Gridfold.run("backup", "--to", repository, "--url", next.urls()).succeeded();
-      Gridfold.run("restore", repository, "--as=back", "--url", next.urls()).succeeded();
-      assertEquals(1, next.totals(0, "back").get("count").asInt());
     }
   }
 }

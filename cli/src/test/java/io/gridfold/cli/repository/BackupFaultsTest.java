@@ -1,10 +1,7 @@
 package io.gridfold.cli.repository;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.gridfold.ledger.map.Dataset;
 import java.io.IOException;
@@ -12,7 +9,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -32,9 +28,10 @@ class BackupFaultsTest extends BackupRig {
     backUp(0);
     IntStream.range(0, 10).forEach(_ -> older.write("speed", 0));
     beforeStream = query -> cluster = query.contains("since") ? older : cluster;
+    Manifest before = newest();
     assertThrows(IOException.class, () -> backUp(0));
-    backUp(0);
-    assertTrue(restorable().keySet().containsAll(older.readings().keySet()));
+    assertRefused("another history", () -> backUp(0));
+    assertEquals(before, newest());
   }
 
   @Test
@@ -44,23 +41,6 @@ class BackupFaultsTest extends BackupRig {
     backUp(0);
     assertEquals(cluster.readings(), restorable());
     assertEquals(cluster.catalog().cut(), newest().cut());
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"flipped", "missing", "unreadable"})
-  void aBackupMendsWhatTheClusterStillHolds(String damage) throws IOException {
-    cluster.write("speed", 10);
-    cluster.write("noise", 10);
-    backUp(0);
-    String key = store.keys("/speed/").getFirst();
-    switch (damage) {
-      case "flipped" -> store.flip(key);
-      case "missing" -> store.objects.remove(key);
-      default -> failReadsOf(key);
-    }
-    backUp(0);
-    assertEquals(cluster.readings(), restorable());
-    assertEquals(2, newest().objects().count());
   }
 
   @Test
@@ -99,53 +79,18 @@ class BackupFaultsTest extends BackupRig {
     assertEquals(Set.of(), Scrub.aboutToLeave(last, state, 0, tomorrow));
   }
 
-  /** Expected to fail, so it counts as skipped. Each small object stands for one of 1 GiB. */
   @Test
-  void oneBackupFindsAllDamageInALargeRepository() throws IOException {
-    IntStream.range(0, 5).forEach(day -> cluster.write("speed", day));
-    backUp(0);
-    store.keys(".rows").forEach(store::flip);
-    List<HourObject> objects = newest().objects().toList();
-    assertEquals(5, objects.size());
-    int scale = (int) ((1L << 30) / objects.getFirst().bytes());
-    long share = Scrub.shareOf(Collections.nCopies(5 * scale, objects.getFirst())) / scale;
-    int found =
-        Scrub.after(newest(), new Repository(store), objects, _ -> true, share, Set.of())
-            .damage()
-            .size();
-    var broken =
-        assertThrows(AssertionError.class, () -> assertEquals(5, found), "the known issue is gone");
-    abort("A known issue: " + broken.getMessage());
-  }
-
-  @Test
-  void backupsThatAreNotWholeDeleteNothingAndDoNotCount() throws IOException {
-    cluster.write("speed", 1);
-    backUp(400);
-    String key = onlyCopy();
-    byte[] bytes = store.objects.remove(key);
-    for (int night = 0; night < 8; night++) {
-      assertFalse(backUp(400, false));
-    }
-    assertEquals(10, store.keys("manifests/").size());
-    store.objects.put(key, bytes);
-    backUp(400);
-    assertEquals(11, store.keys("manifests/").size());
-    assertEquals(2, kept().size());
-  }
-
-  @Test
-  void anOnlyCopyThatCannotBeReadIsGivenUpOnlyOnTheOperatorsWord() throws IOException {
-    failReadsOf(onlyCopy());
-    assertThrows(IllegalStateException.class, () -> backUp(400, true));
-    saysYes = true;
-    assertTrue(backUp(400, true));
-    assertEquals(Set.of(), kept());
+  void aBackupReadsAThirtiethOfALargeRepositoryAndAllOfASmallOne() {
+    var gibibyte = new HourObject("", 0, 1L << 30, 0, 0, 0, 0, 0, 0, HourObject.Fate.LIVING);
+    assertEquals(10L << 30, Scrub.shareOf(Collections.nCopies(300, gibibyte)));
+    assertEquals(1L << 30, Scrub.shareOf(List.of(gibibyte)));
   }
 
   @Test
   void aFailedReadIsTheObjectsFaultOnlyWhileTheStoreAnswers() throws IOException {
-    failReadsOf(onlyCopy());
+    cluster.write("speed", 1);
+    backUp(0);
+    store.failReads(key -> key.endsWith(".rows"));
     List<HourObject> objects = newest().objects().toList();
     Executable read = () -> new ObjectReader(new Repository(store), objects).next(_ -> {});
     assertThrows(DamagedObjectException.class, read);
@@ -162,10 +107,10 @@ class BackupFaultsTest extends BackupRig {
     Manifest first = newest();
     cluster.write("speed", 1);
     backUp(0);
-    failReadsOf(store.keys("manifests/").getLast());
+    store.failReads(store.keys("manifests/").getLast()::equals);
     assertEquals(2, newest().number());
     store.flip(store.keys("copies/").getLast());
-    assertEquals(first, new Repository(store).find(OptionalLong.of(first.cut())));
+    assertEquals(first, new Repository(store).findByCut(first.cut()));
     assertThrows(IOException.class, this::newest);
   }
 
@@ -235,23 +180,6 @@ class BackupFaultsTest extends BackupRig {
     IntStream.range(0, Dataset.MAX_COUNT).forEach(number -> cluster.declare("d" + number, tags));
     backUp(0);
     assertEquals(tags, newest().series().get(Dataset.MAX_COUNT - 1).tags());
-  }
-
-  /** The key of an object whose reading the cluster has dropped. */
-  private String onlyCopy() throws IOException {
-    cluster.write("noise", 100);
-    backUp(400);
-    cluster.retain("noise", 30);
-    return store.keys("/noise/").getFirst();
-  }
-
-  private void failReadsOf(String unreadable) {
-    store.fault =
-        (verb, key) -> {
-          if (verb.equals("read") && key.equals(unreadable)) {
-            throw new IOException("Input/output error");
-          }
-        };
   }
 
   private void leaveRoomForOneObject() {

@@ -1,6 +1,7 @@
 package io.gridfold.cli.repository;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,10 +9,8 @@ import io.gridfold.cli.repository.MadeUpCluster.Reading;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,73 +18,54 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Seeded sequences of an operator's steps. The model is the operator's: it knows which readings
- * each dataset has had, and which were given up. It knows nothing of objects or notes.
+ * Seeded sequences of an operator's steps. The model knows what each dataset held at each backup,
+ * and from that which readings the repository must have, and which it must not. It knows nothing of
+ * hours, cuts or notes.
  */
 class BackupModelTest extends BackupRig {
   private static final List<String> TAGS =
       List.of("heading", "bearing", "class:car", "class:truck", "class");
 
-  private final List<String> steps = new ArrayList<>();
-  private final List<Folders> folders = new ArrayList<>();
-
-  private record Folders(MadeUpCluster cluster, Set<Reading> had, Set<Reading> dropped) {}
-
-  /** What the cluster's datasets have ever stored. */
-  private Set<Reading> had = new HashSet<>();
-
-  /** What a deletion or a retention has taken from a dataset that had it, in this history. */
-  private Set<Reading> dropped = new HashSet<>();
+  /** A reading in one life of its dataset's name. */
+  private record Copy(long life, Reading reading) {}
 
   /**
-   * The same in any history, unless a backup has since found it in a cluster. Only these may go.
+   * A finished backup.
+   *
+   * @param history its cluster's, up to then
+   * @param kept what any restore of it can load, with the tags
+   * @param restorable what a plain one loads
    */
-  private final Set<Reading> givenUp = new HashSet<>();
+  private record Saved(
+      int number,
+      List<Long> history,
+      Map<Copy, Set<String>> kept,
+      Map<Reading, Set<String>> restorable) {}
 
-  /** What a restore was asked for, and did not store because it broke off. */
-  private final Set<Reading> awaited = new HashSet<>();
+  /** A repository, and the backups in it, the newest last. */
+  private record Place(MemoryStore store, List<Saved> backups) {}
 
-  /** The buried readings whose deletion a backup has seen. */
-  private Set<Reading> savedAsBuried = Set.of();
-
-  /** The lives of the datasets that each reading was written to, or restored with. */
-  private final Map<Reading, Set<Long>> lives = new LinkedHashMap<>();
+  private final List<String> steps = new ArrayList<>();
+  private final List<MadeUpCluster> folders = new ArrayList<>();
+  private final List<Place> places = new ArrayList<>();
+  private final List<Reading> sent = new ArrayList<>();
 
   /** The life of the dataset that each series was saved from. */
-  private final Map<String, Long> savedLives = new HashMap<>();
+  private final Map<String, Long> lives = new HashMap<>();
 
-  /** For each restore, the lives that it was of and the one that it was into. */
-  private final List<Set<Long>> ties = new ArrayList<>();
+  /** Each set of tags that a copy had when a backup ran. */
+  private final Map<Copy, Set<Set<String>>> savedTags = new HashMap<>();
 
-  /** The highest horizon of each life. */
-  private final Map<Long, Long> horizons = new HashMap<>();
+  /** What the cluster held when a run failed. The next backup may build on that run. */
+  private final Set<Copy> fetched = new HashSet<>();
 
-  /** What a retention has taken from this history, after a backup or a restore had seen it. */
-  private final Set<Reading> expired = new HashSet<>();
-
-  private final Set<Long> endedLives = new HashSet<>();
-
-  /** What a backup or a restore has seen in a dataset that the cluster still has. */
-  private final Set<Reading> seen = new HashSet<>();
-
-  /** Those of them whose dataset has since been deleted. */
-  private final Set<Reading> buried = new HashSet<>();
-
-  /** These may also be in a lost cluster's dataset, which nobody has deleted. */
-  private final Set<Reading> sentAgain = new HashSet<>();
-
-  /** Each set of tags that a reading has been backed up with. */
-  private final Map<Reading, Set<Set<String>>> savedTags = new HashMap<>();
-
-  private Set<Reading> kept = Set.of();
-  private Set<Reading> restorable = Set.of();
-  private boolean hasOneHistory = true;
+  private List<Saved> backups;
   private long keepDays;
   private Random random;
 
@@ -98,75 +78,65 @@ class BackupModelTest extends BackupRig {
   void aRepositoryKeepsItsPromises(int seed) throws IOException {
     random = new Random(new SplittableRandom(seed).nextLong());
     keepDays = pick(List.of(0, 40, 400));
-    backUp(keepDays);
+    beginRepository();
     while (steps.size() < 60) {
       String name = pick(List.of("speed", "speed", "noise"));
-      switch (random.nextInt(27)) {
-        case 0, 1, 2, 3, 4 -> write(name);
-        case 5 -> sendAgain();
-        case 6, 7 -> retain(name, step("retain " + name, pick(List.of(0, 5, 30))));
-        case 8 -> declare(name);
-        case 9, 18 -> delete(name);
-        case 10, 11, 19, 20 -> restore(name);
-        case 12 ->
-            folders.add(
-                step("copy the folders as", folders.size()),
-                new Folders(cluster.copy(), Set.copyOf(had), Set.copyOf(dropped)));
-        case 13 -> changeHistory();
-        case 14 -> failBackup();
-        case 15 -> changeKeep();
-        case 16 -> purge(name);
-        case 17 -> damage();
+      switch (random.nextInt(30)) {
+        case 0, 1, 2, 3, 4, 5 -> write(name);
+        case 6 -> sendAgain();
+        case 7, 8 -> cluster.retain(name, step("retain " + name, pick(List.of(0, 5, 30))));
+        case 9 -> declare(name);
+        case 10, 11 -> cluster.delete(step("delete", name));
+        case 12, 13, 14 -> restoreSome(name);
+        case 15 -> folders.add(step("copy the folders as", folders.size()), cluster.copy());
+        case 16 -> changeHistory();
+        case 17 -> failBackup();
+        case 18 -> changeKeep();
+        case 19 -> purge(name);
+        case 20 -> damage();
+        case 21 -> loseManifests();
+        case 22 -> backUpAStranger();
+        case 23 -> cluster.pass(step("days pass:", pick(List.of(1, 4, 11))));
         default -> {
           assertTrue(backUp(keepDays, step("back up, full", random.nextInt(8) == 0)));
-          check(_ -> false);
+          check(_ -> false, _ -> false);
         }
+      }
+    }
+    for (Place place : places) {
+      store = place.store;
+      for (Saved saved : restorableOf(place)) {
+        Manifest manifest = new Repository(store).findByNumber(saved.number);
+        assertEquals(saved.kept, copiesIn(manifest), because("a backup never changes"));
+        assertEquals(saved.restorable, copyOf(living(manifest)).readings());
       }
     }
   }
 
+  private void beginRepository() throws IOException {
+    store = new MemoryStore();
+    backups = new ArrayList<>();
+    places.add(new Place(store, backups));
+    fetched.clear();
+    backUp(keepDays);
+    check(_ -> false, _ -> false);
+  }
+
+  /** Those of the newest seven whose manifests the model has not taken away. */
+  private static List<Saved> restorableOf(Place place) {
+    int newest = place.backups.getLast().number;
+    return place.backups.stream().filter(one -> one.number > newest - 7).toList();
+  }
+
   private void write(String name) {
-    live(
-        cluster.write(
-            name,
-            step("write " + name, pick(List.of(0.0, 1.05, 29.99, 30.01, 35.1, 100.0, 500.0)))));
+    List<Double> ages = List.of(0.0, 1.05, 29.99, 30.01, 35.1, 100.0, 395.0, 500.0);
+    sent.add(cluster.write(name, step("write " + name, pick(ages))));
   }
 
   private void sendAgain() {
-    if (!lives.isEmpty()) {
-      Reading reading = step("send again", pick(List.copyOf(lives.keySet())));
-      cluster.store(reading, 0);
-      live(reading);
-      sentAgain.add(reading);
+    if (!sent.isEmpty()) {
+      cluster.store(step("send again", pick(sent)), 0);
     }
-  }
-
-  private void live(Reading reading) {
-    lives.computeIfAbsent(reading, _ -> new HashSet<>()).add(cluster.lifeOf(reading.dataset()));
-    had.addAll(cluster.readings().keySet());
-    awaited.removeAll(cluster.readings().keySet());
-  }
-
-  private void retain(String name, int days) {
-    Set<Reading> before = cluster.readings().keySet();
-    cluster.retain(name, days);
-    if (days > 0) {
-      horizons.merge(cluster.lifeOf(name), ago(days), Math::max);
-      before.stream()
-          .filter(one ->
-              seen.contains(one) && one.dataset().equals(name) && one.timeMillis() < ago(days))
-          .forEach(expired::add);
-    }
-    giveUp(one -> one.dataset().equals(name) && days > 0 && one.timeMillis() < ago(days));
-  }
-
-  private void giveUp(Predicate<Reading> some) {
-    had.stream().filter(some).forEach(dropped::add);
-    had.stream().filter(some).forEach(givenUp::add);
-  }
-
-  private static long ago(long days) {
-    return MadeUpCluster.NOW - days * MadeUpCluster.DAY;
   }
 
   private void declare(String name) {
@@ -179,221 +149,227 @@ class BackupModelTest extends BackupRig {
     }
   }
 
-  private void delete(String name) {
-    if (cluster.has(name)) {
-      endedLives.add(cluster.lifeOf(step("delete", name)));
-      seen.stream().filter(one -> one.dataset().equals(name)).forEach(buried::add);
-      seen.removeAll(buried);
-      giveUp(one -> one.dataset().equals(name));
-      had.removeIf(one -> one.dataset().equals(name));
-      awaited.removeIf(one -> one.dataset().equals(name));
-      cluster.delete(name);
-    }
-  }
-
-  /**
-   * Now and then of an earlier backup, one series or some times, into a namesake, or broken off.
-   */
-  private void restore(String name) throws IOException {
-    int back = Math.min(pick(List.of(0, 0, 0, 1, 2)), newest().number() - 1);
-    Manifest backup = new Repository(store).manifest(newest().number() - back);
+  /** Of any backup of any repository; now and then of one series, or of some times. */
+  private void restoreSome(String name) throws IOException {
+    Place place = pick(places);
+    int number = pick(restorableOf(place)).number;
+    MemoryStore own = store;
+    store = place.store;
+    Manifest backup = new Repository(store).findByNumber(number);
     Predicate<Series> isNamed = one -> one.name().equals(name);
     List<Series> all = backup.series().stream().filter(isNamed).toList();
     int only = all.isEmpty() || random.nextInt(3) > 0 ? -1 : random.nextInt(all.size());
     List<Series> chosen =
         only < 0 ? living(backup).stream().filter(isNamed).toList() : List.of(all.get(only));
     int days = pick(List.of(999, 999, 999, 2, 30));
-    boolean mayWrite = random.nextInt(4) > 0;
-    boolean ends = random.nextInt(6) > 0;
-    MadeUpCluster copy = copyOf(chosen);
-    try {
-      var _ = cluster.tags(name).joinedWith(copy.tags(name));
-    } catch (IllegalArgumentException _) {
-      // The command refuses it too.
-      return;
-    }
     steps.add(
-        "restore %s, %d back, series %d, %d days, may write %s, ends %s"
-            .formatted(name, back, only, days, mayWrite, ends));
-    restore(backup, chosen, ago(days), mayWrite, ends);
-    chosen.forEach(
-        one -> ties.add(Set.copyOf(List.of(savedLives.get(one.id()), cluster.lifeOf(name)))));
-    for (Reading reading : copy.readings().keySet()) {
-      live(reading);
-      if (reading.timeMillis() >= ago(days)) {
-        buried.remove(reading);
-        expired.remove(reading);
-        seen.add(reading);
-        if (!ends && !cluster.readings().containsKey(reading)) {
-          awaited.add(reading);
-        }
-      }
+        "restore %s from backup %d of repository %d, series %d, %d days"
+            .formatted(name, number, places.indexOf(place), only, days));
+    try {
+      restore(chosen, ago(days));
+    } catch (IllegalArgumentException _) {
+      // The command too refuses tags that do not fit.
+    }
+    store = own;
+  }
+
+  private void changeHistory() throws IOException {
+    int older = step("older folders, or a new cluster if -1:", random.nextInt(-1, folders.size()));
+    cluster = (older < 0 ? new MadeUpCluster() : folders.get(older)).copy();
+    List<Long> saved = backups.getLast().history;
+    if (!cluster.history().stream().limit(saved.size()).toList().equals(saved)) {
+      assertRefusesAll("Back up to a new prefix or folder");
+      beginRepository();
     }
   }
 
-  private void changeHistory() {
-    int older = step("older folders, or a new cluster if -1:", random.nextInt(-1, folders.size()));
-    Folders next =
-        older < 0 ? new Folders(new MadeUpCluster(), Set.of(), Set.of()) : folders.get(older);
-    cluster = next.cluster.copy();
-    had = new HashSet<>(next.had);
-    dropped = new HashSet<>(next.dropped);
-    givenUp.addAll(dropped);
-    hasOneHistory = false;
-    seen.clear();
-    expired.clear();
-    // Older folders may undo a deletion.
-    buried.retainAll(older < 0 ? savedAsBuried : Set.of());
+  private void backUpAStranger() {
+    MadeUpCluster own = cluster;
+    cluster = new MadeUpCluster();
+    cluster.write(step("another cluster backs up", "speed"), 1);
+    assertRefusesAll("holds the backups of cluster " + own.id);
+    cluster = own;
+  }
+
+  private void assertRefusesAll(String cause) {
+    saysYes = true;
+    assertRefused(cause, () -> backUp(keepDays, random.nextBoolean()));
+    assertRefused(cause, () -> giveUp(keepDays));
+    saysYes = false;
   }
 
   private void failBackup() throws IOException {
     killBackup(keepDays, step("kill a backup at", pick(List.of("readings", "parts", "manifests"))));
-    assertEquals(kept, kept(), because("a failed backup changes nothing"));
+    fetched.addAll(held().keySet());
+    assertEquals(
+        backups.getLast().kept, copiesIn(newest()), because("a failed backup changes nothing"));
   }
 
   private void changeKeep() throws IOException {
     int days = step("keep", pick(List.of(0, 40, 400)));
     if (days < keepDays) {
+      List<String> before = store.keys("");
       assertThrows(IllegalStateException.class, () -> backUp(days), because("a shorter keep asks"));
-      assertEquals(kept, kept(), because("a refusal changes nothing"));
+      assertEquals(before, store.keys(""), because("a refusal changes nothing"));
     }
     keepDays = days;
     saysYes = true;
     backUp(days);
     saysYes = false;
-    check(_ -> false);
+    check(_ -> false, _ -> false);
   }
 
   private void purge(String name) throws IOException {
-    if (kept.stream().anyMatch(one -> one.dataset().equals(name) && !restorable.contains(one))
-        && newest().cut() == cluster.catalog().cut()
-        && hasOneHistory) {
+    Predicate<Copy> isPurged = one -> one.reading.dataset().equals(name) && !isLiving(one);
+    if (backups.getLast().kept.keySet().stream().anyMatch(isPurged)) {
+      assertThrows(IllegalStateException.class, () -> backUp(keepDays, false, name));
       saysYes = true;
       assertTrue(backUp(keepDays, false, step("purge", name)));
       saysYes = false;
-      Set<Reading> living = restorable;
-      check(one -> one.dataset().equals(name) && !living.contains(one));
-      assertNone(
-          kept,
-          one -> one.dataset().equals(name) && !restorable.contains(one),
-          "a purge leaves nothing");
+      check(isPurged, _ -> false);
     }
   }
 
+  /** Of an object that the next backup still needs, and that is then put back or given up. */
   private void damage() throws IOException {
-    List<HourObject> objects = newest().objects().toList();
-    if (!objects.isEmpty()) {
-      String key = step("damage", pick(objects).key());
-      List<String> before = store.keys("");
-      byte[] sound = store.objects.get(key).clone();
-      store.flip(key);
-      if (backUp(keepDays, false)) {
-        check(_ -> false);
-        // The earlier backups still need it.
-        store.objects.computeIfPresent(key, (_, _) -> sound);
-      } else {
-        assertTrue(store.keys("").containsAll(before), because("a failed backup prunes nothing"));
-        store.objects.put(key, sound);
-        check(_ -> false);
-      }
+    backUp(keepDays);
+    check(_ -> false, _ -> false);
+    List<Series> some = newest().series().stream().filter(one -> one.mostRows() > 0).toList();
+    if (some.isEmpty()) {
+      return;
     }
+    Series series = pick(some);
+    HourObject object = step("damage", pick(series.objects()));
+    Set<Reading> inIt = copyOf(List.of(series.with(List.of(object)))).readings().keySet();
+    List<String> before = store.keys("");
+    store.flip(object.key());
+    assertFalse(backUp(keepDays, false), because("no backup is whole that needs a damaged object"));
+    assertTrue(store.keys("").containsAll(before), because("such a backup prunes nothing"));
+    boolean givesUp = step("give it up", random.nextBoolean());
+    if (givesUp) {
+      saysYes = true;
+      assertTrue(giveUp(keepDays));
+      saysYes = false;
+    }
+    // The earlier backups still need it.
+    store.flip(object.key());
+    if (!givesUp) {
+      backUp(keepDays);
+    }
+    check(
+        _ -> false,
+        one -> givesUp && one.life == lives.get(series.id()) && inIt.contains(one.reading));
   }
 
-  private void check(Predicate<Reading> purged) throws IOException {
-    Map<Reading, Set<String>> held = cluster.readings();
-    Map<Reading, Set<String>> restored = restorable();
-    Set<Reading> nowKept = kept();
-    Predicate<Reading> covered =
-        purged.negate().and(one -> !givenUp.contains(one) || isInKeep(one));
-    Map<Reading, Set<String>> due = withRegainedTags(held);
-    assertNone(
-        held.keySet(),
-        one -> !due.get(one).equals(restored.get(one)),
-        "a backup has all that its cluster does, with the tags");
-    assertNone(
-        held.keySet(),
-        one ->
-            !held.get(one).equals(due.get(one))
-                && !(sentAgain.contains(one)
-                    && savedTags.getOrDefault(one, Set.of()).stream()
-                        .anyMatch(tags -> tags.containsAll(due.get(one)))),
-        "a reading regains only tags that it was saved with");
-    assertNone(
-        kept,
-        covered.and(one -> !nowKept.contains(one)),
-        "a reading goes only if it was given up, and the keep does not cover it");
-    assertNone(
-        restorable,
-        covered.and(one ->
-            !restored.containsKey(one)
-                && kinOf(one).stream()
-                    .noneMatch(life ->
-                        endedLives.contains(life)
-                            || (!isInKeep(one)
-                                && one.timeMillis() < horizons.getOrDefault(life, 0L)))),
-        "only the deletion or retention of its own dataset takes a reading out of a plain restore");
-    assertNone(
-        buried,
-        one -> restored.containsKey(one) && !sentAgain.contains(one),
-        "a plain restore revives no deleted dataset");
-    assertNone(
-        expired,
-        one ->
-            restored.containsKey(one)
-                && !isInKeep(one)
-                && cluster.wouldKeep(one)
-                && !sentAgain.contains(one),
-        "a longer retention revives nothing");
-    if (hasOneHistory && keepDays == 0) {
-      assertNone(
-          nowKept,
-          one -> !held.containsKey(one) && !awaited.contains(one),
-          "with no keep, a backup has no more than its cluster");
+  private void loseManifests() throws IOException {
+    List<Saved> some = restorableOf(places.getLast());
+    int lost = step("lose manifests:", Math.min(some.size() - 1, pick(List.of(1, 2))));
+    if (lost == 0) {
+      return;
     }
-    givenUp.removeAll(held.keySet());
-    savedAsBuried = Set.copyOf(buried);
-    newest()
-        .series()
-        .forEach(one -> savedLives.computeIfAbsent(one.id(), _ -> cluster.lifeOf(one.name())));
-    held.forEach((one, tags) -> savedTags.computeIfAbsent(one, _ -> new HashSet<>()).add(tags));
-    kept = nowKept;
-    restorable = restored.keySet();
-    seen.addAll(held.keySet());
+    Saved last = some.get(some.size() - 1 - lost);
+    Saved newest = some.getLast();
+    var before = new HashMap<>(store.objects);
+    loseAfter(last.number, true);
+    assertRefused("has traces of backup", this::newest);
+    assertRefused("has traces of backup", () -> backUp(keepDays));
+    Map<Reading, Set<String>> salvaged = salvaged();
+    assertNone(
+        newest.restorable.keySet(),
+        one -> !salvaged.containsKey(one),
+        "a salvage has all that the lost backup had");
+    if (step("put them back", random.nextBoolean())) {
+      store.objects.putAll(before);
+      return;
+    }
+    backups.removeIf(one -> one.number > last.number);
+    assertThrows(IllegalStateException.class, () -> giveUp(keepDays), because("giving up asks"));
+    saysYes = true;
+    assertTrue(giveUp(keepDays));
+    saysYes = false;
+    check(_ -> false, _ -> false);
   }
 
   /**
-   * A reading of a dataset with no tags gets those of its newest living copy in one with tags, as
-   * far as they fit.
+   * Checks the backup that has just ended, and records it.
+   *
+   * @param purged these must be gone
+   * @param givenUp these may be
    */
-  private Map<Reading, Set<String>> withRegainedTags(Map<Reading, Set<String>> held)
-      throws IOException {
-    var due = new HashMap<>(held);
-    MadeUpCluster joined = copyOf(living(newest()));
-    for (Series series : living(newest())) {
-      if (cluster.tags(series.name()).isEmpty() && !series.tags().isEmpty()) {
-        copyOf(List.of(series)).readingsWith(joined.tags(series.name())).forEach(due::replace);
-      }
+  private void check(Predicate<Copy> purged, Predicate<Copy> givenUp) throws IOException {
+    Manifest manifest = newest();
+    manifest
+        .series()
+        .forEach(one -> lives.computeIfAbsent(one.id(), _ -> cluster.lifeOf(one.name())));
+    Map<Copy, Set<String>> held = held();
+    Map<Copy, Set<String>> kept = copiesIn(manifest);
+    Set<Copy> before = backups.isEmpty() ? Set.of() : backups.getLast().kept.keySet();
+    assertNone(
+        held.keySet(),
+        one -> !held.get(one).equals(kept.get(one)),
+        "a backup has all that its cluster does, with the tags");
+    assertNone(
+        before,
+        one -> isInKeep(one) && !purged.or(givenUp).test(one) && !kept.containsKey(one),
+        "a reading that the keep covers goes only on the operator's word");
+    assertNone(
+        kept.keySet(),
+        one ->
+            !held.containsKey(one)
+                && (purged.test(one)
+                    || !isInKeep(one)
+                    || !(before.contains(one) || fetched.contains(one))),
+        "a backup has no more than its cluster, and what the keep covers of the last one");
+    assertNone(
+        kept.keySet(),
+        one -> !savedTags.get(one).contains(kept.get(one)),
+        "a reading has tags that it was saved with");
+    Map<Reading, Set<String>> restorable = restorable();
+    assertEquals(
+        kept.keySet().stream()
+            .filter(this::isLiving)
+            .collect(Collectors.toMap(Copy::reading, kept::get)),
+        restorable,
+        because(
+            "a plain restore has all that is kept of the datasets, and nothing of a deleted one"));
+    fetched.clear();
+    backups.add(new Saved(manifest.number(), cluster.history(), kept, restorable));
+  }
+
+  /** As a run sees them. */
+  private Map<Copy, Set<String>> held() {
+    var held = new HashMap<Copy, Set<String>>();
+    cluster
+        .readings()
+        .forEach((one, tags) -> held.put(new Copy(cluster.lifeOf(one.dataset()), one), tags));
+    held.forEach((one, tags) -> savedTags.computeIfAbsent(one, _ -> new HashSet<>()).add(tags));
+    return held;
+  }
+
+  private Map<Copy, Set<String>> copiesIn(Manifest manifest) throws IOException {
+    var all = new HashMap<Copy, Set<String>>();
+    for (Series series : manifest.series()) {
+      copyOf(List.of(series))
+          .readings()
+          .forEach((one, tags) -> all.put(new Copy(lives.get(series.id()), one), tags));
     }
-    return due;
+    return all;
   }
 
-  /** Datasets that share a reading are copies of one another, so either may stand for both. */
-  private Set<Long> kinOf(Reading reading) {
-    var kin = new HashSet<>(lives.get(reading));
-    for (int before = 0; before < kin.size(); ) {
-      before = kin.size();
-      Stream.concat(lives.values().stream(), ties.stream())
-          .filter(some -> !Collections.disjoint(some, kin))
-          .forEach(kin::addAll);
-    }
-    return kin;
+  private boolean isLiving(Copy copy) {
+    String name = copy.reading.dataset();
+    return cluster.has(name) && cluster.lifeOf(name) == copy.life;
   }
 
-  private boolean isInKeep(Reading reading) {
-    return keepDays > 0 && reading.timeMillis() >= ago(keepDays);
+  private boolean isInKeep(Copy copy) {
+    return keepDays > 0 && copy.reading.timeMillis() >= ago(keepDays);
   }
 
-  private void assertNone(Set<Reading> all, Predicate<Reading> breaks, String promise) {
+  private long ago(long days) {
+    return cluster.nowMillis - days * MadeUpCluster.DAY;
+  }
+
+  private <T> void assertNone(Set<T> all, Predicate<T> breaks, String promise) {
     assertEquals(List.of(), all.stream().filter(breaks).toList(), because(promise));
   }
 

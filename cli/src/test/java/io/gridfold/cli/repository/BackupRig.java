@@ -1,5 +1,6 @@
 package io.gridfold.cli.repository;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,27 +9,38 @@ import io.gridfold.cli.repository.MadeUpCluster.Reading;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.function.Executable;
 
 /** An operator's steps, between a made-up cluster and a repository in memory. */
 class BackupRig implements BackupRun.Operator {
-  final MemoryStore store = new MemoryStore();
+  volatile MemoryStore store = new MemoryStore();
   final List<String> notes = new CopyOnWriteArrayList<>();
   volatile MadeUpCluster cluster = new MadeUpCluster();
   volatile Consumer<String> beforeStream = _ -> {};
   final Semaphore answers = new Semaphore(0);
   boolean saysYes;
-  int questions;
+  final List<String> asked = new CopyOnWriteArrayList<>();
+  boolean clocksAgree = true;
+  BackupRun.Outcome outcome;
 
   /** Says whether the backup is whole. A keep of 0 days is none. */
   boolean backUp(long keepDays, boolean full, String... purged) throws IOException {
+    return run(new BackupRun.Order(3, keepDays * MadeUpCluster.DAY, full, false, Set.of(purged)));
+  }
+
+  boolean giveUp(long keepDays) throws IOException {
+    return run(new BackupRun.Order(3, keepDays * MadeUpCluster.DAY, false, true, Set.of()));
+  }
+
+  private boolean run(BackupRun.Order order) throws IOException {
     BackupRun.Source source =
         query -> {
           beforeStream.accept(query);
@@ -38,10 +50,17 @@ class BackupRig implements BackupRun.Operator {
             answers.release();
           }
         };
-    return new BackupRun(new Repository(store), source, cluster.id, notes::add)
-        .run(new BackupRun.Order(3, keepDays * MadeUpCluster.DAY, full, Set.of(purged)), this)
-        .manifest()
-        .isWhole();
+    var seen = new BackupRun.Cluster(cluster.id, clocksAgree ? cluster.nowMillis : 0, source);
+    outcome = new BackupRun(new Repository(store), seen, notes::add).run(order, this);
+    return outcome.manifest().isWhole();
+  }
+
+  /** A command must fail with this cause, and leave the repository as it was. */
+  void assertRefused(String cause, Executable command) {
+    var before = Map.copyOf(store.objects);
+    String said = assertThrows(IOException.class, command).getMessage();
+    assertTrue(said.contains(cause), said);
+    assertEquals(before, Map.copyOf(store.objects));
   }
 
   void backUp(long keepDays) throws IOException {
@@ -75,7 +94,15 @@ class BackupRig implements BackupRun.Operator {
   }
 
   Manifest newest() throws IOException {
-    return new Repository(store).find(OptionalLong.empty());
+    return new Repository(store).findNewest(notes::add);
+  }
+
+  Manifest salvage() throws IOException {
+    return new Repository(store).salvage(notes::add);
+  }
+
+  Map<Reading, Set<String>> salvaged() throws IOException {
+    return copyOf(living(salvage())).readings();
   }
 
   /** What a plain restore would load, with the tags. */
@@ -85,51 +112,24 @@ class BackupRig implements BackupRun.Operator {
 
   /** What any restore of the newest backup could load. */
   Set<Reading> kept() throws IOException {
-    return copyOf(newest().series()).readings().keySet();
-  }
-
-  /** Restores a dataset that the cluster lacks, with a key that may write or not. */
-  void restore(String name, boolean mayWrite) throws IOException {
-    restore(
-        newest(),
-        living(newest()).stream().filter(one -> one.name().equals(name)).toList(),
-        0,
-        mayWrite,
-        true);
-  }
-
-  /**
-   * Restores series of one name from a time on. One that breaks off loads only the last two days.
-   */
-  void restore(
-      Manifest backup, List<Series> chosen, long fromMillis, boolean mayWrite, boolean ends)
-      throws IOException {
-    if (chosen.isEmpty()) {
-      return;
+    var all = new HashSet<Reading>();
+    for (Series series : newest().series()) {
+      all.addAll(copyOf(List.of(series)).readings().keySet());
     }
-    if (!cluster.has(chosen.getLast().name())) {
+    return all;
+  }
+
+  void restore(String name) throws IOException {
+    restore(living(newest()).stream().filter(one -> one.name().equals(name)).toList(), 0);
+  }
+
+  /** Restores series of one name from a time on. */
+  void restore(List<Series> chosen, long fromMillis) throws IOException {
+    if (!chosen.isEmpty() && !cluster.has(chosen.getLast().name())) {
       cluster.retain(
           chosen.getLast().name(), chosen.getLast().retentionMillis() / MadeUpCluster.DAY);
     }
-    List<Series> noted =
-        chosen.stream().map(one -> one.within(fromMillis, Long.MAX_VALUE)).toList();
-    if (mayWrite) {
-      new Repository(store)
-          .noteRestoreBegun(cluster.id, cluster.catalog(), chosen, fromMillis, Long.MAX_VALUE);
-    } else {
-
-      cluster.origins.addAll(
-          Origins.of(cluster.catalog(), chosen, backup, fromMillis, Long.MAX_VALUE).values());
-    }
-    load(
-        chosen,
-        ends ? fromMillis : Math.max(fromMillis, MadeUpCluster.NOW - 2 * MadeUpCluster.DAY),
-        cluster);
-    if (mayWrite && ends) {
-      new Repository(store)
-          .noteRestore(
-              cluster.id, cluster.catalog(), noted.stream().filter(chosen::contains).toList());
-    }
+    load(chosen, fromMillis, cluster);
   }
 
   static List<Series> living(Manifest backup) {
@@ -169,21 +169,21 @@ class BackupRig implements BackupRun.Operator {
 
   @Override
   public void confirmShorterKeep(Manifest last, List<Series> losses) {
-    answer();
+    answer("shorter keep");
   }
 
   @Override
   public void confirmPurge(List<Series> losses) {
-    answer();
+    answer("purge");
   }
 
   @Override
-  public void confirmGivingUp(List<HourObject> unreadable) {
-    answer();
+  public void confirmGivingUp(List<String> losses) {
+    answer("give up");
   }
 
-  private void answer() {
-    questions++;
+  private void answer(String question) {
+    asked.add(question);
     if (!saysYes) {
       throw new IllegalStateException("nothing was done");
     }

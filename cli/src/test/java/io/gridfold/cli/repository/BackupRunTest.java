@@ -5,11 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Service;
-import io.gridfold.input.export.BackupReader;
 import io.gridfold.input.export.BackupWriter;
 import io.gridfold.reading.Hours;
 import io.gridfold.reading.RowsBuilder;
-import io.gridfold.reading.Tag;
 import io.gridfold.reading.Tags;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -22,7 +20,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,9 +40,6 @@ class BackupRunTest {
   @TempDir Path dir;
   private final List<Stored> stored = new CopyOnWriteArrayList<>();
   private final AtomicInteger callsLeft = new AtomicInteger(Integer.MAX_VALUE);
-  private String cluster = "first";
-  private boolean exists = true;
-  private Tags tags = Tags.NONE;
   private int datasetId = 1;
   private long retentionMillis;
   private long horizonMillis;
@@ -87,7 +81,7 @@ class BackupRunTest {
           newest().objects().map(HourObject::key).collect(Collectors.toSet()),
           store().list("readings").keySet());
       assertEquals(
-          Set.of(newest().number()),
+          Set.copyOf(repository().backups()),
           store().list("parts").keySet().stream()
               .map(Repository::backupOf)
               .collect(Collectors.toSet()));
@@ -109,7 +103,7 @@ class BackupRunTest {
           }
           return new ByteArrayInputStream(bytes);
         };
-    new BackupRun(repository(), flaky, cluster, _ -> {}).run(order(0, false), operator);
+    begin(flaky).run(order(0, false), operator);
     assertEquals(3, broken.get());
     assertEquals(cut, newest().cut());
     assertEquals(held(), restore());
@@ -139,87 +133,15 @@ class BackupRunTest {
   }
 
   @Test
-  void aClusterThatUsesItsCutsAgainGetsAFullBackup() throws IOException {
+  void aClusterThatUsesItsCutsAgainIsRefused() throws IOException {
     write(0, 1, 2);
     backUp(0);
     stored.removeIf(one -> one.cut > 1);
     cut = 1;
     writers = Map.of(0L, 11L, 2L, 12L);
     write(3, 4, 5);
-    assertEquals(4, backUp(0));
-    assertEquals(0, backUp(0));
-  }
-
-  @Test
-  void aDatasetThatIsNewerThanTheOlderFoldersStays() throws IOException {
-    write(0, 1, 2);
-    backUp(Long.MAX_VALUE);
-    returnToOlderFolders();
-    exists = false;
-    backUp(Long.MAX_VALUE);
+    assertThrows(IOException.class, () -> backUp(0));
     assertEquals(Set.of(1L, 2L, 3L), restore());
-    backUp(Long.MAX_VALUE);
-    assertEquals(Set.of(1L, 2L, 3L), restore());
-  }
-
-  @Test
-  void itAlsoStaysIfAnotherClusterWasBackedUpBetween() throws IOException {
-    write(0, 1, 2);
-    backUp(0);
-    returnToOlderFolders();
-    exists = false;
-    for (String next : List.of("second", "first", "first")) {
-      cluster = next;
-      backUp(0);
-      assertEquals(Set.of(1L, 2L, 3L), restore(), next);
-    }
-  }
-
-  @Test
-  void aRestoreThatOlderFoldersUndoIsNoDeletion() throws IOException {
-    write(0, 1, 2);
-    backUp(0);
-    cluster = "second";
-    noteRestore();
-    returnToOlderFolders();
-    exists = false;
-    backUp(0);
-    assertEquals(Set.of(1L, 2L, 3L), restore());
-  }
-
-  @Test
-  void aRestoredDatasetThatIsDeletedLeavesTheBackup() throws IOException {
-    write(0, 1, 2);
-    backUp(0);
-    cluster = "second";
-    noteRestore();
-    stored.clear();
-    exists = false;
-    backUp(0);
-    assertEquals(Set.of(), restore());
-  }
-
-  @Test
-  void olderObjectsKeepTheirDeclaration() throws IOException {
-    tags = declared("truck");
-    write(0, 1, 2);
-    backUp(0);
-    returnToOlderFolders();
-    tags = declared("bus");
-    var made = begin().run(order(0, false), operator).manifest();
-    assertEquals(
-        List.of(declared("truck").text()),
-        made.series().stream().filter(one -> !one.objects().isEmpty()).map(Series::tags).toList());
-  }
-
-  private void returnToOlderFolders() {
-    stored.clear();
-    cut = 2;
-    writers = Map.of(0L, 11L, 1L, 12L);
-  }
-
-  private static Tags declared(String name) {
-    return Tags.NONE.grownTo(List.of(new Tag("class", List.of(name))));
   }
 
   @Test
@@ -260,8 +182,8 @@ class BackupRunTest {
     assertEquals(7, store().list("manifests").size());
     assertEquals(7, store().list("copies").size());
     assertEquals(7 + 1, store().list("readings").size());
-    assertEquals(Set.of(4L), restore(repository().find(OptionalLong.of(4))));
-    assertThrows(IOException.class, () -> repository().find(OptionalLong.of(3)));
+    assertEquals(Set.of(4L), restore(repository().findByCut(4)));
+    assertThrows(IOException.class, () -> repository().findByCut(3));
   }
 
   @Test
@@ -274,7 +196,7 @@ class BackupRunTest {
     assertEquals(Set.of(3L, 4L, 5L), restore());
     operator.saysYes = true;
     backUp(0);
-    assertEquals(1, operator.questions);
+    assertEquals(1, operator.asked.size());
     assertEquals(Set.of(5L), restore());
     horizonMillis = 0;
     backUp(0);
@@ -282,26 +204,14 @@ class BackupRunTest {
   }
 
   @Test
-  void aRestoredClusterKeepsTheHistoryAndADatasetMadeAgainHasNone() throws IOException {
+  void aDatasetThatIsMadeAgainHasNoHistory() throws IOException {
     write(0, 1);
     backUp(0);
-    cluster = "second";
-    stored.removeFirst();
-    write(2);
-    assertEquals(2, backUp(0));
-    assertEquals(Set.of(1L, 2L, 3L), restore());
     datasetId++;
     stored.clear();
     write(1);
     backUp(0);
-    assertEquals(
-        Set.of(4L),
-        read(
-            newest().series().stream()
-                .filter(one -> !one.deleted())
-                .flatMap(one -> one.objects().stream())
-                .toList()));
-    assertEquals(Set.of(1L, 2L, 4L), restore(), "the deleted dataset never had the first");
+    assertEquals(Set.of(3L), restore());
   }
 
   @Test
@@ -331,11 +241,12 @@ class BackupRunTest {
     Files.write(newest, Arrays.copyOf(Files.readAllBytes(newest), 30));
     assertEquals(held(), restore());
     Files.delete(dir.resolve(store().list("copies").lastKey()));
-    assertTrue(
-        assertThrows(IOException.class, this::restore).getMessage().contains("--cut 1 is of"));
+    assertTrue(assertThrows(IOException.class, this::restore).getMessage().contains("--backup 1"));
     assertThrows(IOException.class, () -> backUp(0));
     Files.delete(newest);
-    backUp(0);
+    assertThrows(IOException.class, this::restore);
+    operator.saysYes = true;
+    begin().run(new BackupRun.Order(3, 0, false, true, Set.of()), operator);
     assertEquals(held(), restore());
   }
 
@@ -356,13 +267,11 @@ class BackupRunTest {
     var hours = new Hours(Integer.parseInt(asked.group(1)), Integer.parseInt(asked.group(2)));
     long since = Long.parseLong("0" + asked.group(3));
     long at = asked.group(4) == null ? cut : Long.parseLong(asked.group(4));
-    var dataset = new Service.DatasetInfo("speed", retentionMillis, horizonMillis, tags, fallen);
+    var dataset =
+        new Service.DatasetInfo("speed", retentionMillis, horizonMillis, Tags.NONE, fallen);
     var writer =
         new BackupWriter(
-            exists
-                ? new Service.Catalog(at, List.of(dataset), Map.of("speed", datasetId), writers)
-                : new Service.Catalog(at, List.of(), Map.of(), writers),
-            true);
+            new Service.Catalog(at, List.of(dataset), Map.of("speed", datasetId), writers), true);
     var out = new ByteArrayOutputStream();
     out.writeBytes(writer.start());
     for (Stored one : stored) {
@@ -409,17 +318,15 @@ class BackupRunTest {
   }
 
   private BackupRun begin() throws IOException {
-    return new BackupRun(
-        repository(), query -> new ByteArrayInputStream(stream(query)), cluster, _ -> {});
+    return begin(query -> new ByteArrayInputStream(stream(query)));
+  }
+
+  private BackupRun begin(BackupRun.Source source) throws IOException {
+    return new BackupRun(repository(), new BackupRun.Cluster("first", 0, source), _ -> {});
   }
 
   private static BackupRun.Order order(long keepMillis, boolean full) {
-    return new BackupRun.Order(3, keepMillis, full, Set.of());
-  }
-
-  private void noteRestore() throws IOException {
-    var in = new ByteArrayInputStream(stream("part=1/1"));
-    repository().noteRestore(cluster, BackupReader.ofPart(in).catalog(), newest().series());
+    return new BackupRun.Order(3, keepMillis, full, false, Set.of());
   }
 
   private long backUp(long keepMillis) throws IOException {
@@ -429,7 +336,7 @@ class BackupRunTest {
   }
 
   private Manifest newest() throws IOException {
-    return repository().find(OptionalLong.empty());
+    return repository().findNewest(_ -> {});
   }
 
   private Set<Long> restore() throws IOException {

@@ -17,243 +17,235 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Backups after one whose manifest is lost with its copy. */
+/** A repository that has lost manifests with their copies. Release 0.5.0 leaves no notes either. */
 class LostBackupsTest extends BackupRig {
-  @Test
-  void aManifestThatIsLostWithItsCopyCostsNoReading() throws IOException {
-    backUp(400);
-    Reading reading = cluster.write("speed", 1);
-    backUp(400);
-    store.objects.remove(store.keys("manifests/").getLast());
-    store.objects.remove(store.keys("copies/").getLast());
-    cluster = new MadeUpCluster();
-    backUp(400);
-    assertEquals(Set.of(reading), kept());
+  private void backUpNights(int nights) throws IOException {
+    cluster.declare("speed", "class:car");
+    for (int night = 0; night < nights; night++) {
+      cluster.write("speed", night);
+      backUp(0);
+    }
   }
 
-  /** Release 0.5.0 leaves no notes of its parts. */
+  private void assertBothStop(String names) {
+    String cause = "has traces of " + names + ", but no sound manifest";
+    assertRefused(cause, this::newest);
+    assertRefused(cause, () -> backUp(0));
+    assertRefused(cause, () -> backUp(0, true));
+  }
+
   @ParameterizedTest
   @CsvSource({"1,true", "1,false", "2,true", "2,false"})
-  void aNewClusterKeepsTheirReadingsForGood(int lost, boolean hasNotes) throws IOException {
-    cluster.declare("speed", "class:car");
-    Reading first = cluster.write("speed", 3);
-    backUp(0);
-    List<Reading> newestOnes = List.of();
-    for (int i = 0; i < lost; i++) {
-      newestOnes = List.of(cluster.write("speed", 2), cluster.write("speed", 1));
-      backUp(0);
-    }
-    Map<Reading, Set<String>> all = cluster.readings();
+  void bothCommandsStopAndASalvageHasEveryReading(int lost, boolean hasNotes) throws IOException {
+    backUpNights(1 + lost);
     loseAfter(1, hasNotes);
-    cluster = new MadeUpCluster();
-    cluster.write("noise", 1);
-    killBackup(0, "parts");
-    cluster.delete("noise");
-    for (int night = 0; night < 9; night++) {
-      backUp(0);
-    }
-    assertEquals(all.keySet(), kept());
-    assertEquals(all.size(), newest().objects().mapToLong(HourObject::rows).sum());
-    assertEquals(all.get(first), restorable().get(first));
-    for (Reading one : hasNotes ? newestOnes : List.<Reading>of()) {
-      assertEquals(all.get(one), restorable().get(one));
-    }
-    if (lost == 1 && hasNotes) {
-      assertEquals(all, restorable());
-    }
+    assertBothStop(lost == 1 ? "backup 2" : "backups 2 to 3");
+    assertEquals(1, copyOf(new Repository(store).findByNumber(1).series()).readings().size());
+    Map<Reading, Set<String>> salvaged = salvaged();
+    assertEquals(cluster.readings().keySet(), salvaged.keySet());
+    assertEquals(hasNotes ? 0 : lost, salvaged.values().stream().filter(Set::isEmpty).count());
+    assertEquals(!hasNotes, notes.stream().anyMatch(note -> note.contains("they get none")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"readings/", "parts/", "runs/"})
+  void anyOneTraceStopsThem(String left) throws IOException {
+    backUpNights(2);
+    store.objects.keySet().removeIf(key -> Repository.backupOf(key) == 2 && !key.startsWith(left));
+    assertBothStop("backup 2");
   }
 
   @Test
-  void aBackupOfFoldersFromBeforeTheLostOneIsFull() throws IOException {
-    cluster.write("speed", 5);
+  void soDoesTheNumberOfALaterRunThatWasKilled() throws IOException {
+    backUpNights(2);
+    killBackup(0, "manifests");
+    store.objects.keySet().removeIf(key -> Repository.backupOf(key) == 2);
+    assertBothStop("backup 2");
+  }
+
+  @Test
+  void theStartOfASlowerRunDoesNotMakeOnePassForKilled() throws IOException {
+    backUpNights(2);
+    new Repository(store).noteRunBegun(2);
+    loseAfter(1, true);
+    assertBothStop("backup 2");
+    assertEquals(cluster.readings(), salvaged());
+  }
+
+  @Test
+  void oneThatWasNotWholeCountsToo() throws IOException {
+    backUpNights(1);
+    String key = store.keys(".rows").getFirst();
+    store.flip(key);
+    cluster.write("speed", 1);
+    assertFalse(backUp(0, false));
+    store.flip(key);
+    loseAfter(1, true);
+    assertBothStop("backup 2");
+    assertEquals(cluster.readings(), salvaged());
+  }
+
+  @Test
+  void soDoesOneWhoseManifestAndCopyAreDamaged() throws IOException {
+    backUpNights(2);
+    store.keys("/00000002.json").forEach(key -> store.objects.put(key, new byte[9]));
+    assertBothStop("backup 2");
+    assertRefused("copies/00000002.json.gz is damaged", this::newest);
+    assertEquals(cluster.readings(), salvaged());
+    saysYes = true;
+    assertTrue(giveUp(0));
+    assertEquals(cluster.readings(), restorable());
+  }
+
+  @Test
+  void aManifestThatIsOnlyUnreadableIsNotGivenUp() throws IOException {
+    backUpNights(2);
+    store.failReads(key -> key.contains("/00000002.json"));
+    saysYes = true;
+    assertRefused("If that lasts", () -> giveUp(0));
+  }
+
+  @Test
+  void aManifestThatIsPutBackEndsIt() throws IOException {
+    backUpNights(2);
+    byte[] copy = store.objects.get("copies/00000002.json.gz");
+    loseAfter(1, true);
+    assertBothStop("backup 2");
+    store.objects.put("copies/00000002.json.gz", copy);
     backUp(0);
+    assertEquals(cluster.readings(), restorable());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "1,false", "2,true", "2,false"})
+  void givingThemUpAsksAndNeedsNoFullBackup(int lost, boolean hasNotes) throws IOException {
+    backUpNights(1 + lost);
+    String id = newest().series().getFirst().id();
+    loseAfter(1, hasNotes);
+    List<String> before = store.keys("");
+    assertThrows(IllegalStateException.class, () -> giveUp(0));
+    assertEquals(before, store.keys(""));
+    saysYes = true;
+    assertTrue(giveUp(0));
+    assertEquals(cluster.readings(), restorable());
+    assertEquals(List.of(id), newest().series().stream().map(Series::id).toList());
+    assertEquals(1 + lost, newest().objects().mapToLong(HourObject::rows).sum());
+    assertEquals(1 + lost, store.keys(".rows").size());
+  }
+
+  @Test
+  void foldersFromBeforeTheLostOneMayGiveItUp() throws IOException {
+    backUpNights(1);
     MadeUpCluster older = cluster.copy();
     cluster.write("speed", 3);
     backUp(0);
     loseAfter(1, true);
     cluster = older;
     cluster.write("speed", 1);
-    backUp(0);
-    assertEquals(
-        2, newest().series().getLast().objects().stream().mapToLong(HourObject::rows).sum());
-  }
-
-  @Test
-  void soIsOneAfterLostOnesThatContinueNoSeries() throws IOException {
-    for (int days = 5; days > 2; days--) {
-      cluster.write("speed", days);
-      backUp(0);
-    }
-    loseAfter(1, true);
-    cluster.write("speed", 1);
-    backUp(0);
-    assertEquals(
-        4, newest().series().getLast().objects().stream().map(HourObject::hour).distinct().count());
-  }
-
-  @Test
-  void soItDoesIfTheOnlyBackupIsLost() throws IOException {
-    Reading reading = cluster.write("speed", 1);
-    backUp(0);
-    loseAfter(0, false);
-    cluster = new MadeUpCluster();
-    backUp(0);
-    assertEquals(Set.of(reading), kept());
-    // A restore could not end the marks of a series with a lower one.
-    assertEquals(0, newest().series().getFirst().source().at().cut());
-    restore(newest(), newest().series(), 0, true, true);
-    backUp(0);
-    assertEquals(Set.of(reading), restorable().keySet());
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void aKilledRunOfTheLastReleaseRevivesNoDeletedDataset(int backups) throws IOException {
-    cluster.write("noise", 1);
-    for (int night = 0; night < backups; night++) {
-      backUp(0);
-    }
-    cluster.write("speed", 1);
-    killBackup(0, "parts");
-    loseAfter(backups, false);
-    cluster.delete("speed");
-    cluster.write("speed", 2);
-    for (int night = 0; night < 2; night++) {
-      backUp(0);
-      assertEquals(cluster.readings(), restorable());
-    }
     saysYes = true;
-    backUp(0, false, "speed");
-    assertEquals(cluster.readings().keySet(), kept());
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aNewClustersDeletionCountsForTheirReadings(boolean full) throws IOException {
-    cluster.write("speed", 3);
-    backUp(0);
-    Reading reading = cluster.write("speed", 2);
-    backUp(0, full);
-    loseAfter(1, true);
-    cluster = new MadeUpCluster();
-    restore("speed", true);
-    backUp(0);
-    assertEquals(Set.of(), restorable().get(reading));
-    cluster.delete("speed");
-    cluster.write("speed", 1);
-    backUp(0);
+    assertTrue(giveUp(0));
     assertEquals(cluster.readings(), restorable());
   }
 
-  /** Only then does a restore of it end the marks that one of the lost backup has left. */
   @Test
-  void theNextBackupContinuesTheLostOnesSeries() throws IOException {
-    for (int night = 0; night < 2; night++) {
-      cluster.write("speed", 1);
-      backUp(0);
-    }
-    Series lost = newest().series().getFirst();
-    loseAfter(1, true);
-    backUp(0);
-    assertEquals(List.of(lost.id()), newest().series().stream().map(Series::id).toList());
-    assertTrue(newest().series().getFirst().source().at().cut() >= lost.source().at().cut());
-  }
-
-  @Test
-  void theStartOfASlowerRunDoesNotMakeOnePassForKilled() throws IOException {
-    backUp(0);
-    Reading reading = cluster.write("speed", 1);
-    backUp(0);
-    new Repository(store).noteRunBegun(2);
-    loseAfter(1, true);
-    cluster = new MadeUpCluster();
-    backUp(0);
-    assertEquals(Set.of(reading), restorable().keySet());
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void aShorterKeepThanTheLostOnesAsksFirst(int backups) throws IOException {
+  void aShorterKeepThanTheLostOnesAsksFirst() throws IOException {
     Reading reading = cluster.write("speed", 10);
-    for (int night = 0; night < backups; night++) {
-      backUp(0);
-    }
+    backUp(0);
     backUp(400);
     cluster.retain("speed", 2);
-    loseAfter(backups, true);
-    assertThrows(IllegalStateException.class, () -> backUp(0));
-    backUp(400);
-    assertEquals(1, questions);
+    loseAfter(1, true);
+    assertThrows(IllegalStateException.class, () -> giveUp(0));
+    assertEquals(List.of("shorter keep"), asked);
+    saysYes = true;
+    assertTrue(giveUp(400));
     assertEquals(Set.of(reading), kept());
   }
 
-  @Test
-  void aRepositoryThatHasLostSeveralAndHasNoOtherIsLeftAlone() throws IOException {
-    for (int night = 0; night < 2; night++) {
-      cluster.write("speed", 1);
-      backUp(0);
+  @ParameterizedTest
+  @CsvSource({"1,true", "1,false", "2,true", "2,false"})
+  void aRepositoryWithNoManifestIsLeftAlone(int lost, boolean hasNotes) throws IOException {
+    backUpNights(lost);
+    loseAfter(0, hasNotes);
+    saysYes = true;
+    assertRefused("back up to a new prefix or folder", () -> giveUp(0));
+    assertRefused("--salvage", this::newest);
+    assertEquals(cluster.readings().keySet(), salvaged().keySet());
+    if (hasNotes) {
+      assertEquals(cluster.readings(), salvaged());
     }
-    loseAfter(0, true);
-    List<String> before = store.keys("");
-    assertThrows(IOException.class, () -> backUp(0));
-    assertEquals(before, store.keys(""));
-  }
-
-  @Test
-  void oneThatWasNotWholeCountsToo() throws IOException {
-    cluster.write("noise", 100);
-    backUp(400);
-    cluster.retain("noise", 30);
-    String key = store.keys("/noise/").getFirst();
-    store.flip(key);
-    Reading reading = cluster.write("speed", 1);
-    assertFalse(backUp(400, false));
-    store.flip(key);
-    loseAfter(1, true);
-    cluster = new MadeUpCluster();
-    backUp(400);
-    assertEquals(Set.of(), restorable().get(reading));
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void theSameClusterKeepsItsTagsAndItsDeletionCounts(boolean hasNotes) throws IOException {
-    cluster.declare("speed", "class:car");
-    cluster.write("speed", 2);
-    cluster.write("noise", 2);
-    backUp(400);
-    cluster.write("speed", 1);
+  @ValueSource(booleans = {false, true})
+  void whatAKilledRunOfTheLastReleaseLeftIsNeitherRestoredNorKept(boolean deleted)
+      throws IOException {
     cluster.write("noise", 1);
-    backUp(400);
-    Set<Reading> all = cluster.readings().keySet();
-    loseAfter(1, hasNotes);
-    cluster.delete("noise");
-    for (int night = 0; night < 2; night++) {
-      backUp(400);
-      assertEquals(cluster.readings(), restorable());
-      assertEquals(all, kept());
-    }
-    cluster.delete("speed");
-    backUp(400);
-    assertEquals(Map.of(), restorable());
-  }
-
-  @Test
-  void anObjectThatTheLastReleaseLeftCutShortSpoilsNoBackup() throws IOException {
-    cluster.write("speed", 1);
-    killBackup(0, "parts");
-    loseAfter(0, false);
-    store.objects.replaceAll((_, bytes) -> Arrays.copyOf(bytes, bytes.length - 1));
     backUp(0);
-    assertEquals(cluster.readings(), restorable());
-    assertEquals(1, store.keys(".rows").size());
+    cluster.write("speed", 5);
+    killBackup(0, "parts");
+    loseAfter(1, false);
+    if (deleted) {
+      cluster.delete("speed");
+    }
+    cluster.retain("speed", 2);
+    cluster.write("speed", 1);
+    assertBothStop("backup 2");
+    saysYes = true;
+    assertTrue(giveUp(0));
+    assertEquals(cluster.readings().keySet(), kept());
+    assertEquals(2, store.keys(".rows").size());
+  }
+
+  /** Only then does it end the marks that a restore of the lost backup has left. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSalvageContinuesTheSeriesUpToTheLostCut(boolean full) throws IOException {
+    backUpNights(1);
+    cluster.write("speed", 1);
+    backUp(0, full);
+    Series lost = newest().series().getFirst();
+    loseAfter(1, true);
+    assertEquals(List.of(lost.with(List.of())), withoutObjects(salvage()));
+  }
+
+  private static List<Series> withoutObjects(Manifest manifest) {
+    return manifest.series().stream().map(one -> one.with(List.of())).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachSalvageNamesItsSeriesAlike(boolean hasNotes) throws IOException {
+    backUpNights(2);
+    loseAfter(0, hasNotes);
+    assertEquals(salvage(), salvage());
   }
 
   @Test
-  void whatAKilledRunHasLeftStillGoes() throws IOException {
+  void aSalvageLeavesOutADatasetThatALostBackupSawMadeAgain() throws IOException {
+    backUpNights(1);
+    cluster.delete("speed");
+    cluster.write("speed", 1);
+    backUp(0);
+    loseAfter(1, true);
+    assertEquals(cluster.readings(), salvaged());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aSalvageNamesAnObjectThatIsCutShort(int length) throws IOException {
+    backUpNights(1);
+    loseAfter(0, false);
+    store.objects.replaceAll((_, bytes) -> Arrays.copyOf(bytes, length));
+    assertThrows(DamagedObjectException.class, this::salvaged);
+  }
+
+  @Test
+  void whatAKilledRunHasLeftStopsNothingAndStillGoes() throws IOException {
     backUp(400);
     cluster.write("speed", 1);
     killBackup(400, "parts");
+    assertEquals(Map.of(), salvaged());
+    assertEquals(1, newest().number());
     backUp(400);
     assertEquals(1, store.keys(".rows").size());
     assertEquals(List.of("runs/00000002-ended.json.gz"), store.keys("runs/"));
@@ -268,5 +260,8 @@ class LostBackupsTest extends BackupRig {
     store.objects.computeIfPresent(key, (_, _) -> lost ? null : new byte[9]);
     backUp(0);
     assertArrayEquals(sound, store.objects.get(key));
+    assertEquals(
+        folder.equals("manifests/"),
+        notes.stream().anyMatch(note -> note.endsWith("Its copy is used.")));
   }
 }

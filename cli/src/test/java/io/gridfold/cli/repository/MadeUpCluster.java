@@ -9,7 +9,6 @@ import io.gridfold.reading.Hours;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tag;
 import io.gridfold.reading.Tags;
-import io.gridfold.reading.Unrestored;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
@@ -28,7 +27,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** As much of a cluster as a backup sees. Its clock stands still. */
+/** As much of a cluster as a backup sees. Its clock moves only when it is told to. */
 final class MadeUpCluster {
   static final long DAY = 24 * Hours.HOUR_MILLIS;
   static final long NOW = Instant.parse("2020-06-01T00:30:00Z").toEpochMilli();
@@ -44,12 +43,10 @@ final class MadeUpCluster {
     long life = UNIQUE.incrementAndGet();
     int id;
     long retentionMillis;
-    long lostAt;
-    long bornAt;
     Tags tags = Tags.NONE;
 
-    long horizonMillis() {
-      return retentionMillis == 0 ? 0 : NOW - retentionMillis;
+    long horizonMillis(long nowMillis) {
+      return retentionMillis == 0 ? 0 : nowMillis - retentionMillis;
     }
 
     Data copy() {
@@ -60,8 +57,6 @@ final class MadeUpCluster {
       copy.id = id;
       copy.retentionMillis = retentionMillis;
       copy.tags = tags;
-      copy.lostAt = lostAt;
-      copy.bornAt = bornAt;
       return copy;
     }
   }
@@ -69,8 +64,8 @@ final class MadeUpCluster {
   final String id;
   private final Map<String, Data> datasets = new TreeMap<>();
   private final Map<Long, Long> writers = new HashMap<>();
-  final List<String> origins = new ArrayList<>();
-  boolean keepsBirths = true;
+  private final List<Long> history = new ArrayList<>();
+  long nowMillis = NOW;
   private long cut;
   private int lastId;
 
@@ -83,8 +78,45 @@ final class MadeUpCluster {
     this.id = id;
   }
 
+  /** With the datasets of a backup, but none of their readings. */
+  static MadeUpCluster resuming(Manifest backup) {
+    var cluster = new MadeUpCluster(backup.cluster());
+    cluster.cut = backup.cut();
+    cluster.writers.put(backup.cut(), backup.writer());
+    for (Series series : backup.series()) {
+      if (!series.deleted() && series.source().at().equals(backup.moment())) {
+        var data = new Data();
+        data.id = series.source().id();
+        data.retentionMillis = series.retentionMillis();
+        data.tags = Tags.parse(series.tags());
+        cluster.datasets.put(series.name(), data);
+      }
+    }
+    return cluster;
+  }
+
   private void start() {
-    writers.put(++cut, UNIQUE.incrementAndGet());
+    writers.put(nextCut(), UNIQUE.incrementAndGet());
+  }
+
+  private long nextCut() {
+    history.add(UNIQUE.incrementAndGet());
+    return ++cut;
+  }
+
+  /** Something unique for each change so far. No backup sees it. */
+  List<Long> history() {
+    return List.copyOf(history);
+  }
+
+  void pass(long days) {
+    nextCut();
+    nowMillis += days * DAY;
+    datasets.values().forEach(this::expire);
+  }
+
+  private void expire(Data data) {
+    data.readings.keySet().removeIf(reading -> reading.timeMillis < data.horizonMillis(nowMillis));
   }
 
   /** A ledger remembers its last 500 leaders. */
@@ -103,25 +135,25 @@ final class MadeUpCluster {
     datasets.forEach((name, data) -> copy.datasets.put(name, data.copy()));
     copy.writers.putAll(writers);
     copy.cut = cut;
-    copy.origins.addAll(origins);
+    copy.history.addAll(history);
+    copy.nowMillis = nowMillis;
     copy.lastId = lastId;
     copy.start();
     return copy;
   }
 
   private Data change(String name) {
-    cut++;
+    nextCut();
     Data data = datasets.computeIfAbsent(name, _ -> new Data());
     if (data.id == 0) {
       data.id = ++lastId;
-      data.bornAt = keepsBirths ? cut : 0;
     }
     return data;
   }
 
   /** Stores a new reading of that age, with the last choice of each tag. */
   synchronized Reading write(String name, double days) {
-    var reading = new Reading(name, NOW - (long) (days * DAY), UNIQUE.incrementAndGet());
+    var reading = new Reading(name, nowMillis - (long) (days * DAY), UNIQUE.incrementAndGet());
     Tags tags = change(name).tags;
     store(reading, tags.code(tags.list().stream().mapToInt(tag -> tag.choices() - 1).toArray()));
     return reading;
@@ -129,7 +161,7 @@ final class MadeUpCluster {
 
   void store(Reading reading, int code) {
     Data data = change(reading.dataset);
-    if (reading.timeMillis >= data.horizonMillis()) {
+    if (reading.timeMillis >= data.horizonMillis(nowMillis)) {
       data.readings.putIfAbsent(reading, new Stored(cut, code));
     }
   }
@@ -137,11 +169,11 @@ final class MadeUpCluster {
   /** 0 days are for ever. */
   void retain(String name, long days) {
     Data data = change(name);
-    long before = data.horizonMillis();
+    long before = data.horizonMillis(nowMillis);
     data.retentionMillis = days * DAY;
     data.fallen.put((int) cut, before);
-    data.fallen.values().removeIf(millis -> millis <= data.horizonMillis());
-    data.readings.keySet().removeIf(reading -> reading.timeMillis < data.horizonMillis());
+    data.fallen.values().removeIf(millis -> millis <= data.horizonMillis(nowMillis));
+    expire(data);
   }
 
   void declare(String name, String tags) {
@@ -150,28 +182,16 @@ final class MadeUpCluster {
 
   /** As when its loss is accepted. */
   void lose(Reading reading) {
-    Data data = change(reading.dataset);
-    data.readings.remove(reading);
-    data.lostAt = cut;
-  }
-
-  /** Before 0.5.1 the ledger did not note when a loss was accepted. */
-  void loseUnderAnEarlierRelease(Reading reading) {
     change(reading.dataset).readings.remove(reading);
   }
 
   void delete(String name) {
-    cut++;
+    nextCut();
     datasets.remove(name);
   }
 
   boolean has(String name) {
     return datasets.containsKey(name);
-  }
-
-  boolean wouldKeep(Reading reading) {
-    return has(reading.dataset)
-        && reading.timeMillis >= datasets.get(reading.dataset).horizonMillis();
   }
 
   Tags tags(String name) {
@@ -192,19 +212,6 @@ final class MadeUpCluster {
     return all;
   }
 
-  /** The same, with only the tags that another declaration has. */
-  Map<Reading, Set<String>> readingsWith(Tags others) {
-    var all = new HashMap<Reading, Set<String>>();
-    for (Data data : datasets.values()) {
-      data.readings.forEach((reading, stored) -> {
-        var row = new RowsBuilder(1);
-        row.add("car", 0, 0, 0, 0).tagLast(stored.code);
-        all.put(reading, spell(others, others.recoded(row.build(), data.tags).tag(0)));
-      });
-    }
-    return all;
-  }
-
   static Set<String> spell(Tags tags, int code) {
     return IntStream.range(0, tags.list().size())
         .filter(tag -> tags.choice(code, tag) != Tag.NULL)
@@ -215,22 +222,13 @@ final class MadeUpCluster {
   Service.Catalog catalog() {
     var infos = new ArrayList<Service.DatasetInfo>();
     var ids = new HashMap<String, Integer>();
-    var births = new HashMap<String, Long>();
     datasets.forEach((name, data) -> {
       infos.add(
           new Service.DatasetInfo(
-              name,
-              data.retentionMillis,
-              data.horizonMillis(),
-              data.tags,
-              data.fallen,
-              Unrestored.NONE,
-              data.lostAt,
-              ""));
-      births.put(name, data.bornAt);
+              name, data.retentionMillis, data.horizonMillis(nowMillis), data.tags, data.fallen));
       ids.put(name, data.id);
     });
-    return new Service.Catalog(cut, infos, ids, writers, origins, births);
+    return new Service.Catalog(cut, infos, ids, writers);
   }
 
   /** Answers {@code /v1/backup}. It holds no cut but the newest. */

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Objects in memory. */
@@ -32,6 +33,23 @@ final class MemoryStore implements ObjectStore {
   void flip(String key) {
     byte[] bytes = objects.get(key);
     bytes[bytes.length / 2] ^= 1;
+  }
+
+  void failReads(Predicate<String> keys) {
+    failReads(keys, _ -> new IOException("Input/output error"));
+  }
+
+  void archive(Predicate<String> keys) {
+    failReads(keys, key -> new ArchivedException(key, new IOException("InvalidObjectState")));
+  }
+
+  private void failReads(Predicate<String> keys, Function<String, IOException> failure) {
+    fault =
+        (verb, key) -> {
+          if (verb.equals("read") && keys.test(key)) {
+            throw failure.apply(key);
+          }
+        };
   }
 
   @Override

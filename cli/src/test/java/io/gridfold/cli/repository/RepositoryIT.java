@@ -13,8 +13,6 @@ import io.gridfold.cli.fixture.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -24,12 +22,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** The commands, with real nodes and a real S3 server. */
 class RepositoryIT {
   private static final long HOUR = 3_600_000;
   private static final long DAY_MILLIS = Instant.parse("2016-05-30T00:00:00Z").toEpochMilli();
+
+  private static final Path RELEASES = Path.of("src/test/repositories").toAbsolutePath();
 
   @TempDir static Path dir;
   private static S3Server s3;
@@ -135,11 +137,15 @@ class RepositoryIT {
     assertEquals(503, one.get(0, "/v1/datasets/speed/aggregate").statusCode());
     change(one, "DELETE", "/v1/datasets/speed/restore", null);
     assertEquals(8 * 360, one.totals(0, "speed").get("count").asLong());
-    assertHas("fetched again", ok(backup(three, fleet)));
+    assertFails("give --give-up once", backup(three, fleet));
+    assertFails("give --give-up once", backup(three, fleet, "--full", "--yes"));
+    Result asked = backup(three, fleet, "--give-up");
+    assertFails("nothing was done", asked);
+    assertHas("T09:00:00Z, is damaged", asked.out());
+    assertHas("for 0 readings", ok(backup(three, fleet, "--give-up", "--yes")));
     ok(restore(fleet, "--dry-run", "--merge"));
     ok(restore(fleet, "--as=mended"));
     assertEquals(export(three, "speed"), export(one, "mended"));
-    ok(backup(three, fleet, "--full"));
     ok(restore(fleet, "--merge"));
     assertEquals(export(three, "speed"), export(one, "speed"));
   }
@@ -163,19 +169,78 @@ class RepositoryIT {
   }
 
   @Test
-  void aRestoredDatasetThatIsMadeAgainInheritsNothing() throws Exception {
-    String folder = dir.resolve("namesake").toString();
-    three.write(0, "speed", day(720));
-    three.write(0, "kept", day(720));
+  void anotherClustersBackupIsRefusedAndMixesNothingIn() throws Exception {
+    String folder = dir.resolve("shared").toString();
+    three.write(0, "speed", day(10));
     ok(backup(three, folder));
-    ok(restore(folder, "--from=2016-05-30T01:00:00Z"));
-    change(one, "DELETE", "/v1/datasets/speed", null);
-    one.write(0, "speed", day(10));
-    ok(backup(one, folder));
+    one.write(0, "speed", day(720));
+    assertFails("Back up to a new prefix or folder", backup(one, folder, "--yes"));
+    ok(backup(three, folder));
+    ok(restore(folder, "--as=back"));
+    assertEquals(export(three, "speed"), export(one, "back"));
+  }
+
+  @Test
+  void aLostManifestStopsBothCommandsUntilItIsSalvagedOrGivenUp() throws Exception {
+    Path folder = dir.resolve("lost");
+    String name = folder.toString();
+    change(three, "PUT", "/v1/datasets/speed/tags", "{\"class\": [\"car\"]}");
+    for (String sensor : List.of("a", "b")) {
+      three.write(
+          0,
+          "speed",
+          "sensor,time,lat,lon,value,class\n" + sensor + ",2016-05-30T03:00:00Z,1,2,3,car\n");
+      ok(backup(three, name));
+    }
+    Files.delete(folder.resolve("manifests/00000002.json.gz"));
+    Files.delete(folder.resolve("copies/00000002.json.gz"));
+    assertFails("or --backup 1 to do without", restore(name));
+    assertFails("give --salvage", restore(name, "--dry-run"));
+    assertFails("give --give-up once", backup(three, name, "--yes"));
+    ok(restore(name, "--backup=1", "--as=first"));
+    assertEquals(1, one.totals(0, "first").get("count").asLong());
+    String said = ok(restore(name, "--salvage"));
+    assertFalse(said.contains("are whole"), said);
+    assertEquals(export(three, "speed"), export(one, "speed"));
+    assertHas("as backup 3", ok(backup(three, name, "--give-up", "--yes")));
+    ok(restore(name, "--as=again"));
+    assertEquals(export(three, "speed"), export(one, "again"));
+  }
+
+  @Test
+  void aCopyGetsNothingOfADeletedNamesake() throws Exception {
+    String folder = dir.resolve("namesake").toString();
+    one.write(0, "speed", day(720));
+    ok(backup(one, folder, "--keep=forever"));
     deleteDatasets();
-    ok(restore(folder));
-    assertEquals(10, one.totals(0, "speed").get("count").asLong());
-    assertEquals(720, one.totals(0, "kept").get("count").asLong());
+    one.write(0, "speed", day(10));
+    ok(backup(one, folder, "--keep=forever"));
+    assertHas("They are left out", ok(restore(folder, "--dataset=speed", "--as=copy")));
+    assertEquals(export(one, "speed"), export(one, "copy"));
+  }
+
+  @Test
+  void deletedReadingsAgeThoughNoDatasetHasARetention() throws Exception {
+    String folder = dir.resolve("aged").toString();
+    one.write(0, "speed", day(10));
+    ok(backup(one, folder, "--keep=1d"));
+    deleteDatasets();
+    assertHas("only the earlier backups hold it", ok(backup(one, folder, "--keep=1d")));
+  }
+
+  @Test
+  void aBackupThatComesAfterTheRetentionFailsButIsSaved() throws Exception {
+    String folder = dir.resolve("late").toString();
+    change(one, "PUT", "/v1/datasets/brief?retention=1s", null);
+    ok(backup(one, folder, "--keep=forever"));
+    long savedMillis = System.currentTimeMillis();
+    one.write(0, "speed", day(10));
+    Gridfold.await(
+        "the horizon to pass the backup",
+        () -> one.json(0, "/v1/datasets").at("/datasets/0/horizon_ms").asLong() > savedMillis);
+    assertFails("--keep covers the times of brief", backup(one, folder, "--keep=forever"));
+    ok(restore(folder, "--dataset=speed", "--as=back"));
+    assertEquals(export(one, "speed"), export(one, "back"));
   }
 
   @Test
@@ -190,20 +255,6 @@ class RepositoryIT {
   }
 
   @Test
-  void theNewestOfTwoHistoriesCanBeHadAlone() throws Exception {
-    String folder = dir.resolve("histories").toString();
-    three.write(0, "speed", day(720));
-    ok(backup(three, folder));
-    one.write(0, "speed", day(10));
-    ok(backup(one, folder));
-    String said = ok(restore(folder, "--as=both"));
-    assertHas("joined from 2 series", said);
-    assertEquals(export(three, "speed"), export(one, "both"));
-    ok(restore(folder, said.replaceAll("(?s).*--series (\\S+).*", "--series=$1"), "--as=newest"));
-    assertEquals(export(one, "speed"), export(one, "newest"));
-  }
-
-  @Test
   void aShorterKeepAsksFirst() throws Exception {
     String folder = dir.resolve("kept").toString();
     change(one, "PUT", "/v1/datasets/speed?retention=30d", null);
@@ -214,31 +265,46 @@ class RepositoryIT {
     ok(backup(one, folder, "--keep=40d", "--yes"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0.5.0,repository,noise speed",
+    "0.5.1,repository,noise speed",
+    "0.5.1,all.backup,dust gone speed",
+    "0.5.1,one-history,dust speed"
+  })
+  void whatAnEarlierReleaseSavedRestoresWhole(String release, String saved, String datasets)
+      throws Exception {
+    Path folder = RELEASES.resolve(release);
+    ok(restore(folder.resolve(saved).toString(), "--no-retention"));
+    for (String name : datasets.split(" ", -1)) {
+      assertEquals(sent(folder, name), export(one, name));
+    }
+    boolean isJoined = saved.equals("repository");
+    assertEquals(isJoined ? 60 : 30, one.totals(0, "noise").get("count").asLong());
+    assertEquals(
+        datasets.split(" ", -1).length + (isJoined ? 0 : 1),
+        one.json(0, "/v1/datasets").get("datasets").size());
+  }
+
   @Test
-  void aRepositoryOfTheFirstFormatRestoresWholeAndTakesMore() throws Exception {
-    Path release = Path.of("src/test/repositories/0.5.0");
-    String folder = dir.resolve("0.5.0/repository").toString();
-    try (var paths = Files.walk(release)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, dir.resolve(release.getParent().relativize(path)));
-      }
+  void soDoEachOfItsSeriesAndItsEarlierBackups() throws Exception {
+    Path release = RELEASES.resolve("0.5.1");
+    String folder = release.resolve("repository").toString();
+    for (String name : List.of("dust", "gone")) {
+      String said = restore(folder, "--dry-run", "--dataset=" + name).err();
+      ok(restore(folder, said.replaceAll("(?s).*--series (\\S+).*", "--series=$1")));
+      assertEquals(sent(release, name), export(one, name));
     }
-    var sent = new HashMap<String, List<String>>();
-    for (String name : List.of("speed", "noise")) {
-      sent.put(name, new ArrayList<>(Files.readAllLines(release.resolve(name + ".csv"))));
-    }
-    for (int round = 1; round <= 2; round++) {
-      ok(restore(folder, "--no-retention"));
-      for (String name : sent.keySet()) {
-        assertEquals(sent.get(name).stream().sorted().toList(), export(one, name));
-      }
-      sent.get("noise").add("late,2016-05-30T01:00:00.001Z,30.2,-97.7," + round);
-      one.write(0, "noise", Samples.HEADER + sent.get("noise").getLast() + "\n");
-      ok(backup(one, folder, "--keep=forever"));
-      deleteDatasets();
-    }
-    ok(restore(folder, "--cut=7"));
+    String said = ok(restore(folder, "--dataset=noise"));
+    assertHas("joined from 2 series", said);
+    ok(restore(folder, said.replaceAll("(?s).*--series (\\S+).*", "--series=$1"), "--as=newest"));
+    assertEquals(sent(release, "noise"), export(one, "newest"));
+    ok(restore(RELEASES.resolve("0.5.0/repository").toString(), "--cut=7", "--dataset=speed"));
     assertEquals(30, one.totals(0, "speed").get("count").asLong());
+  }
+
+  private static List<String> sent(Path release, String dataset) throws Exception {
+    return Files.readAllLines(release.resolve(dataset + ".csv")).stream().sorted().toList();
   }
 
   @Test
@@ -250,7 +316,8 @@ class RepositoryIT {
     assertHas("--purge speed", ok(backup(one, folder, "--keep=forever")));
     String series = ok(restore(folder)).replaceAll("(?s).*--series (\\S+).*", "$1");
     assertEquals(0, one.json(0, "/v1/datasets").get("datasets").size());
-    ok(restore(folder, "--dataset=speed", "--as=study"));
+    assertFails("They are left out", restore(folder, "--dataset=speed", "--as=study"));
+    ok(restore(folder, "--series=" + series, "--as=study"));
     assertEquals(720, one.totals(0, "study").get("count").asLong());
 
     Result asked = backup(one, folder, "--keep=forever", "--purge=speed");
@@ -258,46 +325,10 @@ class RepositoryIT {
     assertHas("up to 720 readings of the deleted speed", asked.out());
     ok(restore(folder, "--series=" + series));
     assertEquals(export(one, "study"), export(one, "speed"));
-    assertFails("has none named speed", backup(one, folder, "--keep=forever", "--purge=speed"));
+    assertFails("has none named study", backup(one, folder, "--keep=forever", "--purge=study"));
     deleteDatasets();
     ok(backup(one, folder, "--keep=forever", "--purge=speed", "--yes"));
     assertFails("--series must name", restore(folder, "--series=" + series));
-  }
-
-  @Test
-  void theNewestClustersTagsWin() throws Exception {
-    String folder = dir.resolve("corrected").toString();
-    for (TestCluster cluster : List.of(three, one)) {
-      change(cluster, "PUT", "/v1/datasets/speed/tags", "{\"class\": [\"car\", \"truck\"]}");
-      cluster.write(
-          0,
-          "speed",
-          "sensor,time,lat,lon,value,class\na,2016-05-30T03:00:00Z,1,2,3,"
-              + (cluster.equals(one) ? "truck\n" : "car\n"));
-      ok(backup(cluster, folder));
-    }
-    ok(restore(folder, "--as=back"));
-    assertEquals(export(one, "speed"), export(one, "back"));
-  }
-
-  @Test
-  void theNewestClustersTagsWinAndOlderOnesThatDoNotFitCanBeHad() throws Exception {
-    String folder = dir.resolve("retagged").toString();
-    String header = "sensor,time,lat,lon,value,class,heading,bearing\n";
-    String reading = "a,2016-05-30T03:00:00Z,1,2,";
-    String tags = "{\"class\": [\"car\", \"truck\"], \"%s\": \"angle\"}";
-    change(three, "PUT", "/v1/datasets/speed/tags", tags.formatted("heading"));
-    three.write(0, "speed", header + reading + "3,car,10,\n" + reading + "4,car,20,\n");
-    ok(backup(three, folder));
-    change(one, "PUT", "/v1/datasets/speed/tags", tags.formatted("bearing"));
-    one.write(0, "speed", header + reading + "3,truck,,30\n");
-    ok(backup(one, folder));
-    String series = ok(restore(folder, "--as=both")).replaceAll("(?s).*--series (\\S+).*", "$1");
-    assertEquals(
-        List.of("3,truck,30", "4,car,", "value,class,bearing"),
-        export(one, "both").stream().map(line -> line.split(",", 5)[4]).toList());
-    ok(restore(folder, "--series=" + series, "--as=older"));
-    assertEquals(export(three, "speed"), export(one, "older"));
   }
 
   @Test
