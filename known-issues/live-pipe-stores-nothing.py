@@ -1,9 +1,7 @@
-"""A busy feed goes on through a pipe, as one whole GeoJSON collection for each poll, or as one whole gzip member.
+"""A busy feed goes on through a pipe, as a GeoJSON feature on each line, or as CSV that repeats its header for each poll.
 
-`import` must store each request's worth as it comes, as 0.5.0 does: what follows cannot void a collection or a member that has ended.
-The control sends the same readings as a feature on each line, and as plain CSV.
+`import` must store all its rows as they come. The control closes the pipe.
 """
-import gzip
 import json
 import subprocess
 
@@ -18,14 +16,12 @@ def geojson(poll: int) -> bytes:
     features: list[object] = [
         {"type": "Feature", "properties": {"sensor": f"car-{car}", "time": START + 1000 * poll, "value": 1},
          "geometry": {"type": "Point", "coordinates": [13.4, 52.5]}} for car in range(CARS)]
-    collection: object = {"type": "FeatureCollection", "features": features}
-    lines = features if CONTROL else [collection]
-    return "".join(json.dumps(line) + "\n" for line in lines).encode()
+    return "".join(json.dumps(line) + "\n" for line in features).encode()
 
 
 def csv(poll: int) -> bytes:
     text = "sensor,time,lat,lon,value\n" + "".join(f"car-{car},{START + 1000 * poll},52.5,13.4,1\n" for car in range(CARS))
-    return text.encode() if CONTROL else gzip.compress(text.encode())
+    return text.encode()
 
 
 def trial() -> Verdict:
@@ -39,18 +35,18 @@ def trial() -> Verdict:
         assert importer.stdin
         for poll in range(POLLS):
             importer.stdin.write(feed(poll))
-        importer.stdin.flush()
+        importer.stdin.close() if CONTROL else importer.stdin.flush()
 
         def count() -> int:
             return int(node.must("GET", f"/v1/datasets/{name}/aggregate").json()["windows"][0]["count"])
 
-        until(lambda: count() >= POLLS * CARS // 2, 20)
-        if importer.poll() is not None:
+        until(lambda: count() == POLLS * CARS, 20)
+        stored[name] = count()
+        if importer.poll():
             raise NoTrial(f"import exited with {importer.returncode}")
         importer.terminate()
         importer.wait(60)
-        stored[name] = count()
-    return min(stored.values()) < POLLS * CARS // 2, f"of {POLLS * CARS} readings in a pipe still open at SIGTERM, import stored {stored}"
+    return min(stored.values()) < POLLS * CARS, f"of {POLLS * CARS} readings in a pipe that is still open, import stored {stored}"
 
 
 run(trial)

@@ -42,22 +42,7 @@ public final class ExportSeal {
 
   private static final int CLOSING_ROWS = 12;
 
-  /** So many rows are in an export's order by chance once in 12! times 8!, or 19 trillion. */
-  private static final int TELLING_ROWS = 20;
-
   private ExportSeal() {}
-
-  /** Whether a request's or a record's rows are a whole export, which no feed gives by chance. */
-  public static boolean isSurelyExport(List<Rows> batches) {
-    var reader = new Reader();
-    batches.forEach(reader::add);
-    if (!reader.endsByCount()) {
-      return reader.endsByName();
-    }
-    var check = new Check(Tags.NONE);
-    batches.forEach(check::add);
-    return check.size >= TELLING_ROWS && check.isUnchanged();
-  }
 
   /** Puts an export's rows in order. One thread uses it at a time. */
   static final class Writer {

@@ -9,8 +9,6 @@ import java.util.Arrays;
 
 /** Names the files that are sent by mistake, from their first bytes. */
 final class OtherFormats {
-  /** Enough for every mark. */
-  static final int HEAD_BYTES = 265;
 
   private static final String UNPACK = "; unpack it first";
   private static final String CONVERT = "; save it as CSV or JSON first";

@@ -8,6 +8,7 @@ import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
 import io.gridfold.input.row.RowDraft;
 import io.gridfold.input.text.BadInputException;
+import io.gridfold.input.text.InputLimits;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,10 +20,12 @@ import java.util.function.LongSupplier;
  * uses it.
  */
 public final class TypedTable {
+  private static final int DATED = Field.TIME.bit() | Field.DATE.bit();
+
   private final int[] fields;
-  private final boolean joinsTime;
+  private final int heldFields;
   private final Batches batches;
-  private final Consumer<Parsed> sink;
+
   private final InputOptions options;
   private final BitSet noHemispheres;
   private final RowDraft draft;
@@ -47,11 +50,11 @@ public final class TypedTable {
     if (options.constantE6 != null && layout.column(Field.VALUE) >= 0) {
       throw new BadInputException(InputOptions.CONSTANT_AND_VALUE);
     }
-    this.sink = sink;
+
     this.options = options;
     noHemispheres = layout.noHemispheres();
     fields = layout.fields();
-    joinsTime = layout.column(Field.DATE) >= 0;
+    heldFields = layout.held();
     batches = new Batches(InputFormat.PARQUET, options, batchRows, batchRows, sink);
     draft = new RowDraft(options, '.', clockMillis, batches);
   }
@@ -67,7 +70,7 @@ public final class TypedTable {
   }
 
   public boolean holdsSensor(int column) {
-    return (fields[column] & Field.SENSOR.bit()) != 0;
+    return (fields[column] & (Field.SENSOR.bit() | Field.SENSOR.parts())) != 0;
   }
 
   /**
@@ -90,6 +93,18 @@ public final class TypedTable {
         draft.set(Field.first(mask), chars, 0, text.length());
       }
     }
+    // Data frames make such a time of any number in a wrong unit, and nobody sees it in a table.
+    if ((fields[column] & DATED) != 0 && !options.allowsEarlyTimes && isIn1970(text)) {
+      fail(
+          column,
+          BadInputException.quote(text.toString())
+              + " is in 1970, so its column may have been written in a wrong unit"
+              + InputLimits.ALLOW_EARLY_TIMES);
+    }
+  }
+
+  private static boolean isIn1970(StringBuilder time) {
+    return time.length() > 5 && time.charAt(0) == '1' && time.indexOf("1970-") == 0;
   }
 
   /** Takes a null, which only a tag may be. */
@@ -109,16 +124,18 @@ public final class TypedTable {
 
   /** Throws {@link BadInputException} for a bad row, unless those are skipped. */
   public void endRow() {
-    if (joinsTime) {
-      draft.joinTime();
-    }
+    draft.complete(heldFields);
     draft.end(++row);
     batches.handOnIfFull();
   }
 
+  /** How many have ended. */
+  public long rows() {
+    return row;
+  }
+
   /** Hands on the last rows. */
   public void end() {
-    batches.doubts.end();
-    sink.accept(batches.current());
+    batches.end();
   }
 }

@@ -207,7 +207,7 @@ class CsvMistakesTest {
     String wider = (ONE + TWO).replace("\n", ",more\n");
     assertRefused(1, "add a comma", CSV, wider, COLUMNS);
     assertEquals(BOTH, read(CSV, wider, COLUMNS + ","));
-    assertEquals(BOTH.subList(0, 1), read(CSV, ONE.strip() + ",", COLUMNS));
+    assertEquals(BOTH.subList(0, 1), read(CSV, ONE.strip() + ",", COLUMNS, "cells=6"));
     assertEquals(
         BOTH, read(CSV, (HEAD + ONE + TWO).replace("\n", ",2027-02-03\n")), "a dated column");
     assertEquals(List.of(), read(CSV, "# nothing on 2027-02-03"));

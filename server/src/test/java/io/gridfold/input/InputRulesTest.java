@@ -69,7 +69,7 @@ class InputRulesTest {
         "time,sensor,lat,lon,value time_unit=ms 1699999999000,a,52.5,13.4,47.5 1700000001000,b,52.6,13.5,12.5"
       })
   void joinedRowsAreBadWhereverTheyStand(String columns, String time, String one, String two) {
-    String[] options = {"columns=" + columns, time, "tz=UTC"};
+    String[] options = {"columns=" + columns, time, "tz=UTC", "cells=" + one.split(",", -1).length};
     assertEquals(2, read(CSV, one + "\n" + two, options).size());
     assertRefused(1, "no last line end", CSV, one + two + "\n" + two, options);
     assertRefused(2, "no last line end", CSV, one + "\n" + one + two, options);

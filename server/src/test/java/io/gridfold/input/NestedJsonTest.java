@@ -73,7 +73,7 @@ class NestedJsonTest {
     byte[] wide = feed.getBytes(StandardCharsets.UTF_16);
     assertEquals(500, Inputs.parse(JSON, wide, named("rows=entity")).rows().size());
 
-    assertRefused(0, "rows=NAME", JSON, feed, named());
+    assertRefused(1, "rows=NAME", JSON, feed, named());
     assertRefused(0, "no array", JSON, feed, named("rows=entities", "on_error=skip"));
     assertRefused(0, "no array", JSON, feed, named("rows=header"));
     assertRefused(0, "more than one", JSON, "{\"a\":[],\"a\":[]}", "rows=a");

@@ -74,11 +74,11 @@ class OtherToolsTest {
   @Test
   void rowsMayEndInAComma() {
     List<String> meant = List.of("a " + T + " 530000000 134000000 47500000");
-    for (String head : List.of(HEAD, HEAD + ",")) {
-      assertEquals(meant, read(CSV, head + "\na," + T + ",53,13.4,47.5,"));
-    }
-    assertEquals(List.of(CLEAN), read(CSV, HEAD + ",\n" + ROW + ",5", "decimal=point"));
-    assertEquals(List.of(CLEAN), read(CSV, HEAD + ",\n" + ROW + ",ok"));
+    String row = "\na," + T + ",53,13.4,47.5,";
+    assertEquals(meant, read(CSV, HEAD + "," + row));
+    assertEquals(meant, read(CSV, HEAD + row, "cells=6"));
+    assertEquals(List.of(CLEAN), read(CSV, HEAD + ",\n" + ROW + ",5", "cells=6"));
+    assertEquals(List.of(CLEAN), read(CSV, HEAD + ",\n" + ROW + ",ok", "cells=6"));
   }
 
   @ParameterizedTest

@@ -23,8 +23,8 @@ class StrayQuotesTest {
   private static final String SKIP = "on_error=skip";
   private static final String TRUST = "quotes=rfc4180";
   private static final String HEAD = "sensor,time,lat,lon,value";
-  private static final String ONE = "car-1,2024-03-05T08:01:00.000Z,52.2,13.4,20";
-  private static final String TWO = "car-2,2024-03-05T08:02:00.000Z,52.3,13.4,30";
+  private static final String ONE = "car-1,2024-03-05T08:01:00Z,52.2,13.4,20";
+  private static final String TWO = "car-2,2024-03-05T08:02:00Z,52.3,13.4,30";
 
   @Test
   void aFirstRowWithAStrayQuoteIsNoTitle() {

@@ -75,7 +75,7 @@ class TagInputTest {
     assertEquals(
         repeated("0/car", "/", "0/truck", "2/", "0/car", "44/truck", "3/", "100/"),
         read(InputFormat.CSV, HEAD + rows.repeat(500)));
-    assertEquals(List.of("/"), read(InputFormat.CSV, "sensor,time,lat,lon,value\n" + ROW));
+    assertEquals(List.of("/"), read(InputFormat.CSV, "sensor,time,lat,lon,value,\n" + ROW));
   }
 
   @Test
@@ -241,5 +241,23 @@ class TagInputTest {
                     "on_error",
                     "skip"));
     assertTrue(refusal.reason().contains("names the tag heading"), refusal.reason());
+  }
+
+  @Test
+  void aNameThatMayBeMissingIsReadWhereItIsThere() {
+    String json = "{\"sensor\":\"a\",\"time\":1767600000000,\"lat\":1,\"lon\":2,\"value\":3%s}\n";
+    String rows = json.formatted(",\"cog\":7") + json.formatted("");
+    assertEquals(List.of("7/", "/"), read(InputFormat.NDJSON, rows, "tag.heading", "cog?"));
+    assertThrows(
+        BadInputException.class, () -> read(InputFormat.NDJSON, rows, "tag.heading", "cog"));
+    for (String column : List.of("cog", "Cog?", "other")) {
+      assertEquals(
+          List.of(column.equals("other") ? "/" : "7/"),
+          read(
+              InputFormat.CSV,
+              "sensor,time,lat,lon,value," + column + "\n" + ROW + "7",
+              "tag.heading",
+              "cog?"));
+    }
   }
 }

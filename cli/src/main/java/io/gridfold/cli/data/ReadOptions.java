@@ -5,6 +5,7 @@ import io.gridfold.input.text.BadInputException;
 import io.gridfold.reading.Tags;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -21,13 +22,16 @@ public final class ReadOptions {
 
   @Spec private CommandSpec spec;
 
-  @Option(names = "--sensor", paramLabel = "NAME", description = "The sensor's column or key.")
+  @Option(
+      names = "--sensor",
+      paramLabel = "NAME",
+      description = "The sensor's column or key, or two to join, as in route,bus.")
   private @Nullable String sensor;
 
   @Option(
       names = "--time",
       paramLabel = "NAME",
-      description = "The time's column or key, or two to join, as in day,hour.")
+      description = "The time's column or key, or up to six to join, as in day,hour.")
   private @Nullable String time;
 
   @Option(names = "--lat", paramLabel = "NAME", description = "The latitude's column or key.")
@@ -65,6 +69,19 @@ public final class ReadOptions {
   private @Nullable String columns;
 
   @Option(
+      names = "--cells",
+      paramLabel = "N",
+      description =
+          "The cells in each row of CSV, if its rows or only its header end in a separator.")
+  private @Nullable String cells;
+
+  @Option(
+      names = "--separator",
+      paramLabel = "blank",
+      description = "Blanks set the cells of CSV apart.")
+  private @Nullable String separator;
+
+  @Option(
       names = "--skip",
       paramLabel = "N",
       description = "Pass over the first N lines of each CSV.")
@@ -73,7 +90,8 @@ public final class ReadOptions {
   @Option(
       names = "--quotes",
       paramLabel = "RULE",
-      description = "rfc4180 trusts the quotes of CSV; none makes them plain text.")
+      description =
+          "rfc4180 trusts the quotes of CSV; none makes them plain text; backslash reads a dump's escapes.")
   private @Nullable String quotes;
 
   @Option(
@@ -82,6 +100,12 @@ public final class ReadOptions {
       description =
           "The array of readings in an outer JSON object. It and any key may be a path, as in a.b.0.")
   private @Nullable String rows;
+
+  @Option(
+      names = "--prefix",
+      paramLabel = "skip",
+      description = "Pass over what each line has before its JSON object.")
+  private @Nullable String prefix;
 
   @Option(names = "--precision", paramLabel = "UNIT", description = "Of line protocol's times.")
   private @Nullable String precision;
@@ -102,6 +126,19 @@ public final class ReadOptions {
   private @Nullable String timeFormat;
 
   @Option(
+      names = "--date",
+      paramLabel = "DAY",
+      description = "The day of times that have none, such as 2027-01-05.")
+  private @Nullable String date;
+
+  @Option(
+      names = "--early-times",
+      paramLabel = "RULE",
+      description =
+          "allow takes a number that gives a time before 1980; refuse (the default) does not.")
+  private @Nullable String earlyTimes;
+
+  @Option(
       names = "--decimal",
       paramLabel = "MARK",
       description = "point or comma: settles values such as 1,234.")
@@ -114,9 +151,17 @@ public final class ReadOptions {
   private @Nullable String exponents;
 
   @Option(
+      names = "--nulls",
+      paramLabel = "RULE",
+      description =
+          "none takes a sensor of CSV such as NULL or NA for a name; check (the default) does not.")
+  private @Nullable String nulls;
+
+  @Option(
       names = "--tag",
       paramLabel = "TAG=NAME",
-      description = "The column or key of one of the dataset's tags, as in heading=bearing.")
+      description =
+          "The column or key of one of the dataset's tags, as in heading=bearing, or heading=bearing? if it may be missing.")
   private Map<String, String> tagColumns = new HashMap<>();
 
   @Option(
@@ -125,32 +170,45 @@ public final class ReadOptions {
       description = "What the input has for a tag that is not known, such as -1 or '360|511'.")
   private @Nullable String unknown;
 
+  @Option(
+      names = "--drop-tags",
+      description = "Take an export without those of its tags that the dataset lacks.")
+  private boolean dropTags;
+
+  /** Whether they cannot be understood without the dataset's tags. */
   boolean namesTags() {
-    return !tagColumns.isEmpty() || unknown != null;
+    return !tagColumns.isEmpty()
+        || unknown != null
+        || InputOptions.checkWithoutTags(parameters("fail"));
   }
 
   /** Fails at an option that is wrong whatever tags the dataset has. */
   public void check(String onError) {
-    var _ = toInputOptions("", onError, Tags.NONE, Map.of());
+    var _ = checked(() -> InputOptions.checkWithoutTags(parameters(onError)));
   }
 
   public InputOptions toInputOptions(String dataset, String onError, Tags tags) {
-    return toInputOptions(dataset, onError, tags, tagColumns);
+    Map<String, String> parameters = parameters(onError);
+    tagColumns.forEach((tag, name) -> parameters.put(InputOptions.TAG_PREFIX + tag, name));
+    return checked(() -> InputOptions.of(parameters, tags).forDataset(dataset));
   }
 
-  private InputOptions toInputOptions(
-      String dataset, String onError, Tags tags, Map<String, String> columnsOfTags) {
-    var parameters = new HashMap<String, String>();
-    parameters.put("on_error", onError);
-    columnsOfTags.forEach((tag, name) -> parameters.put(InputOptions.TAG_PREFIX + tag, name));
+  /** All but those of tags. */
+  private Map<String, String> parameters(String onError) {
+    var parameters =
+        new HashMap<>(Map.of("on_error", onError, "drop_tags", Boolean.toString(dropTags)));
     for (String name : InputOptions.PARAMETERS) {
       OptionSpec option = spec.findOption(flag(name));
       if (option != null && option.getValue() instanceof String given) {
         parameters.put(name, given);
       }
     }
+    return parameters;
+  }
+
+  private <T> T checked(Supplier<T> step) {
     try {
-      return InputOptions.of(parameters, tags).forDataset(dataset);
+      return step.get();
     } catch (BadInputException e) {
       throw new ParameterException(spec.commandLine(), withFlags(e.reason()), e);
     }
@@ -159,7 +217,10 @@ public final class ReadOptions {
   /** Spells the parameters that a message suggests as this command takes them. */
   public static String withFlags(String message) {
     return PARAMETER
-        .matcher(message.replace(" with " + InputOptions.TAG_PREFIX, " with --tag "))
+        .matcher(
+            message
+                .replace(" with " + InputOptions.TAG_PREFIX, " with --tag ")
+                .replace(" drop_tags=true", " --drop-tags"))
         .replaceAll(found -> flag(found.group(1)) + "=");
   }
 

@@ -53,10 +53,16 @@ final class Sources {
 
   /** The file's content, decompressed. */
   BufferedInputStream open(Path file) throws IOException {
-    InputStream raw = file.equals(STANDARD) ? System.in : new FileInputStream(file.toFile());
-    var in = new BufferedInputStream(new Counted(raw), BUFFER_BYTES);
-    byte[] head = peek(in, 2);
-    return head.length == 2 && head[0] == 0x1f && head[1] == (byte) 0x8b ? new Unzipped(in) : in;
+    var in = new BufferedInputStream(new Counted(raw(file)), BUFFER_BYTES);
+    return startsAsGzip(peek(in, 2)) ? new Unzipped(in) : in;
+  }
+
+  static InputStream raw(Path file) throws IOException {
+    return file.equals(STANDARD) ? System.in : new FileInputStream(file.toFile());
+  }
+
+  static boolean startsAsGzip(byte[] head) {
+    return head.length >= 2 && head[0] == 0x1f && head[1] == (byte) 0x8b;
   }
 
   /** Whether {@link #open} decompresses this content. */

@@ -1,9 +1,9 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.input.export.ExportStart;
-import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 
@@ -20,23 +20,22 @@ final class WholeInput extends FilterInputStream {
   private static final int TELLING_CHARS = 1000;
 
   private final boolean piped;
-  private final boolean isLong;
+
   private final boolean csv;
   private final boolean ndjson;
   private int last = -1;
+  private long size;
 
   /**
    * Watches an input.
    *
    * @param onlyTags whether any further columns are known to be tags, as an export's are
    */
-  WholeInput(BufferedInputStream in, boolean piped, boolean onlyTags) throws IOException {
+  WholeInput(InputStream in, byte[] head, boolean piped, boolean onlyTags) {
     super(in);
     this.piped = piped;
-    String head = head(in);
-    isLong = head.length() >= TELLING_CHARS;
-    csv = onlyTags && ExportStart.isCsv(Sources.head(in));
-    ndjson = NDJSON_EXPORT.matcher(head).lookingAt();
+    csv = onlyTags && ExportStart.isCsv(head);
+    ndjson = NDJSON_EXPORT.matcher(new String(head, StandardCharsets.ISO_8859_1)).lookingAt();
   }
 
   @Override
@@ -49,6 +48,7 @@ final class WholeInput extends FilterInputStream {
   public int read(byte[] into, int offset, int length) throws IOException {
     int read = in.read(into, offset, length);
     if (read > 0) {
+      size += read;
       last = Byte.toUnsignedInt(into[offset + read - 1]);
     } else if (read < 0) {
       checkEnd();
@@ -65,7 +65,7 @@ final class WholeInput extends FilterInputStream {
     if (last < 0 && piped) {
       throw new IOException("it is empty, so the command that feeds it may have failed");
     }
-    if ((csv && ((piped && isLong) ? endsInLine() : last == ','))
+    if ((csv && ((piped && size >= TELLING_CHARS) ? endsInLine() : last == ','))
         || (ndjson && last > ' ' && last != '}')) {
       throw brokenOff();
     }
@@ -80,9 +80,5 @@ final class WholeInput extends FilterInputStream {
     return new IOException(
         "it ends in the middle of a line, as an export does that broke off. Export it again, or"
             + " end its last line if it is whole");
-  }
-
-  private static String head(BufferedInputStream in) throws IOException {
-    return new String(Sources.head(in), StandardCharsets.ISO_8859_1);
   }
 }

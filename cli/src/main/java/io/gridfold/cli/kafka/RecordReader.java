@@ -1,9 +1,7 @@
 package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.binary.BinaryInput;
-import io.gridfold.input.ExportSeal;
 import io.gridfold.input.Input;
-import io.gridfold.input.export.ExportStart;
 import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
@@ -37,13 +35,6 @@ record RecordReader(String dataset, InputOptions options, @Nullable BinaryInput 
       }
     }
     Parsed parsed = readInAnyForm(value, nowMillis);
-    List<String> undeclared =
-        ExportSeal.isSurelyExport(List.of(parsed.rows()))
-            ? options.unread(ExportStart.tags(value))
-            : List.of();
-    if (!undeclared.isEmpty()) {
-      return bad(ExportStart.undeclared(undeclared, dataset));
-    }
     if (parsed.rows().size() > 0
         || parsed.rejected() > 0
         || parsed.passedOver() == 0
@@ -125,7 +116,7 @@ record RecordReader(String dataset, InputOptions options, @Nullable BinaryInput 
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Parsed(above.build(), 1, fault, 0, 0, quantity[0], false);
+    return new Parsed(above.build(), 1, fault, 0, quantity[0], false);
   }
 
   /** If not, the record is one object printed over several lines, or that line is broken. */

@@ -25,7 +25,13 @@ final class ColumnCursor {
     this.spelling = spelling;
   }
 
-  void copyNext(TypedTable table) throws IOException {
+  void skip(long rows) throws IOException {
+    for (long left = rows; left > 0; left--) {
+      nextRow();
+    }
+  }
+
+  private int nextRow() throws IOException {
     while (next == batchRows) {
       if (!reader.nextBatch()) {
         throw new ParquetReadException("a column has too few rows");
@@ -35,7 +41,11 @@ final class ColumnCursor {
       batchRows = reader.getRecordCount();
       next = 0;
     }
-    int row = next++;
+    return next++;
+  }
+
+  void copyNext(TypedTable table) throws IOException {
+    int row = nextRow();
     if (validity.isNull(row)) {
       table.setNull(number);
       return;

@@ -23,6 +23,8 @@ import io.gridfold.input.text.BadInputException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,6 +41,14 @@ public final class ParquetInput implements AutoCloseable {
 
   /** With its share of the pages' headers. */
   private static final long LONG_CELL_BYTES = 1_024;
+
+  private static final int EMPTY_FILE_BYTES = 1 << 20;
+
+  /** The marks at both ends of a file, and its footer's length. */
+  private static final int FRAME_BYTES = 12;
+
+  private static final String NO_ROWS_IN_NO_GROUPS = "\026\000\031\000";
+  private static final byte THRIFT_STRUCT = 12;
 
   /** It warns of each column's empty notes in a file of fastparquet, though no note is read. */
   private static final Logger FOOTERS = Logger.getLogger(ThriftCompactReader.class.getName());
@@ -59,7 +69,7 @@ public final class ParquetInput implements AutoCloseable {
 
   /** Reads the footer, and so fails for a file that is cut short or encrypted. */
   public ParquetInput(Path path) throws IOException {
-    source = InputFile.of(path);
+    source = source(path);
     try {
       file = ParquetFileReader.open(source, context);
     } catch (ParquetReadException | UnsupportedOperationException e) {
@@ -74,6 +84,19 @@ public final class ParquetInput implements AutoCloseable {
         .anyMatch(chunk -> chunk.metaData().codec() == CompressionCodec.LZ4)) {
       HadoopLz4.useIn(context);
     }
+  }
+
+  /** In a file with no rows, fastparquet gives the empty list of their groups no type. */
+  private static InputFile source(Path path) throws IOException {
+    if (Files.size(path) <= EMPTY_FILE_BYTES) {
+      var bytes = ByteBuffer.wrap(Files.readAllBytes(path)).order(ByteOrder.LITTLE_ENDIAN);
+      int footerBytes = bytes.limit() - FRAME_BYTES;
+      int at = new String(bytes.array(), ISO_8859_1).indexOf(NO_ROWS_IN_NO_GROUPS);
+      if (at >= 0 && footerBytes > 0 && bytes.getInt(Integer.BYTES + footerBytes) == footerBytes) {
+        return InputFile.of(bytes.put(at + NO_ROWS_IN_NO_GROUPS.length() - 1, THRIFT_STRUCT));
+      }
+    }
+    return InputFile.of(path);
   }
 
   /** Whether a regular file begins as Parquet does, plain or encrypted, and as no text does. */
@@ -101,6 +124,11 @@ public final class ParquetInput implements AutoCloseable {
     FileMetaData footer = file.getFileMetaData();
     return footer.keyValueMetadata().containsKey(ParquetOutput.CUT_KEY)
         && String.valueOf(footer.createdBy()).startsWith("hardwood");
+  }
+
+  /** Iceberg's own writers say so, wherever the table's log is. */
+  public boolean isOfIceberg() {
+    return file.getFileMetaData().keyValueMetadata().containsKey("iceberg.schema");
   }
 
   /** The names of its tags, if it is an export, or a tool has rewritten one and kept its cut. */
@@ -143,12 +171,13 @@ public final class ParquetInput implements AutoCloseable {
         .filter(one -> table.holdsSensor(one.number))
         .forEach(ParquetInput::requireExact);
     try {
-      if (UnpaddedCopy.isNeededFor(file.getFileMetaData())) {
+      try {
+        copyRows(file, needed, batchRows, table);
+      } catch (ParquetReadException _) {
+        // Nothing in the footer shows that fastparquet has appended to another writer's file.
         try (ParquetFileReader copy = unpadded(needed)) {
           copyRows(copy, needed, batchRows, table);
         }
-      } else {
-        copyRows(file, needed, batchRows, table);
       }
     } catch (ParquetReadException | UnsupportedOperationException e) {
       throw unreadable(e);
@@ -156,6 +185,7 @@ public final class ParquetInput implements AutoCloseable {
     table.end();
   }
 
+  /** Goes on after the rows that the table has. */
   private void copyRows(
       ParquetFileReader from, List<Column> needed, int batchRows, TypedTable table)
       throws IOException {
@@ -166,7 +196,10 @@ public final class ParquetInput implements AutoCloseable {
           from.buildColumnReader(column.schema.columnIndex()).batchSize(batchRows).build();
       cursors.add(new ColumnCursor(column.number, reader, column.text));
     }
-    for (long left = rows(); left > 0; left--) {
+    for (ColumnCursor cursor : cursors) {
+      cursor.skip(table.rows());
+    }
+    for (long left = rows() - table.rows(); left > 0; left--) {
       for (ColumnCursor cursor : cursors) {
         cursor.copyNext(table);
       }

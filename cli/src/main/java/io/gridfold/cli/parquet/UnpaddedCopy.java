@@ -52,10 +52,6 @@ final class UnpaddedCopy {
     this.out = out;
   }
 
-  static boolean isNeededFor(FileMetaData footer) {
-    return String.valueOf(footer.createdBy()).startsWith("fastparquet");
-  }
-
   /** The other columns keep their places in the schema, but cannot be read. */
   void write(FileMetaData footer, List<ColumnSchema> columns) throws IOException {
     put(MAGIC, MAGIC.length);

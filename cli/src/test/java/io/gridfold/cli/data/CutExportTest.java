@@ -100,10 +100,10 @@ class CutExportTest {
   private static int loadJoined(Path dir, byte[] first, byte[] second) throws IOException {
     Path file = Files.write(dir.resolve("export.gz"), first);
     Files.write(file, second, StandardOpenOption.APPEND);
-    var settings = new ImportReader.Settings(null, InputOptions.DEFAULTS, false, false);
+    var settings = new ImportReader.Settings(null, InputOptions.DEFAULTS, false, false, false);
     List<Rows> batches = new ArrayList<>();
     try (var in = new Sources(List.of(file)).open(file)) {
-      new ImportReader(in, false, settings).read(_ -> {}, batches::add);
+      ImportReader.ofFile(in, settings).read(_ -> {}, batches::add);
     }
     return Rows.join(batches).size();
   }
@@ -309,9 +309,12 @@ class CutExportTest {
   private static int load(String text, boolean piped, boolean partial) throws IOException {
     var options = InputOptions.of(Map.of("on_error", "skip"));
     var in = new BufferedInputStream(new ByteArrayInputStream(text.getBytes(UTF_8)));
+    var settings = new ImportReader.Settings(null, options, false, partial, false);
     List<Rows> batches = new ArrayList<>();
     try {
-      new ImportReader(in, piped, new ImportReader.Settings(null, options, false, partial))
+      (piped
+              ? ImportReader.ofPipe(new Pipe(in, _ -> false), settings)
+              : ImportReader.ofFile(in, settings))
           .read(_ -> {}, batches::add);
     } finally {
       Rows all = Rows.join(batches);

@@ -107,7 +107,7 @@ class ExportPipeTest {
     Input.stream(
         InputFormat.ofContent(Sources.head(in), InputOptions.DEFAULTS),
         InputOptions.of(Map.of("on_error", "skip")),
-        new WholeInput(in, piped, true),
+        new WholeInput(in, Sources.head(in), piped, true),
         () -> Long.MAX_VALUE,
         1,
         batch -> {

@@ -1,6 +1,5 @@
 package io.gridfold.cli.data;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -21,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -75,9 +73,8 @@ class KeptTagsIT {
     assertFails(
         "class, heading", Gridfold.run(command(cluster.url(0), "import", "other", "-"), export));
     run("export", "roads", "--sensor=v1", "-o", dir.resolve("tiny.csv")).succeeded();
-    Result tiny = run("import", "tiny", dir.resolve("tiny.csv"));
-    assertTrue(tiny.err().contains("class, heading"), tiny.err());
-    assertEquals(FileStamp.showsUnchanged(dir.resolve("tiny.csv")) ? 1 : 0, tiny.status());
+    assertFails("class, heading", run("import", "other", dir.resolve("tiny.csv")));
+    assertEquals(400, post("other", Files.readString(dir.resolve("tiny.csv"))).statusCode());
     trucks.assertMissing("other");
   }
 
@@ -95,7 +92,7 @@ class KeptTagsIT {
   }
 
   @Test
-  void soIsOneThatIsSortedOrTinyWhileTheClusterHasItsSource() throws Exception {
+  void soIsOneThatIsSortedOrTinyWhereverItsSourceIs() throws Exception {
     trucks.declare("source", Trucks.TAGS);
     cluster.write(0, "source", Trucks.csv(100).replace("0,2023", "0,2022"));
     String sorted =
@@ -107,7 +104,7 @@ class KeptTagsIT {
             .mapToObj("a,2021-01-05T08:00:00.%03dZ,52.5,13.4,1,truck,273\n"::formatted)
             .collect(Collectors.joining());
     String bySensor = Trucks.csv(0) + track + track.replace("a,", "b,");
-    cluster.write(0, "source", bySensor);
+    trucks.delete("source");
     for (String text : List.of(sorted, tiny, bySensor)) {
       Path file = Files.writeString(dir.resolve("unsealed"), text);
       assertFails("class, heading", run("import", "unsealed", file));
@@ -126,7 +123,7 @@ class KeptTagsIT {
   }
 
   @Test
-  void someReadingMustHaveANamedKey() throws Exception {
+  void eachReadingMustHaveANamedKey() throws Exception {
     trucks.declare("named", Trucks.TAGS);
     String row = Samples.json(0).replace("}", ",\"class\":\"truck\",\"gps\":{\"bearing\":273}}\n");
     Path file = Files.writeString(dir.resolve("named.json"), row);
@@ -142,7 +139,8 @@ class KeptTagsIT {
         Files.writeString(
             dir.resolve("late.json"),
             row.repeat(25_000) + Samples.json(0).replace("}", ",\"bearing\":null}"));
-    run("import", "named", "--tag=heading=bearing", file, late).succeeded();
+    assertFails("question mark", run("import", "named", "--tag=heading=bearing", file, late));
+    run("import", "named", "--tag=heading=bearing?", file, late).succeeded();
   }
 
   @Test
@@ -221,11 +219,11 @@ class KeptTagsIT {
   }
 
   @Test
-  void aNamedKeyMayComeLateInAPipe() throws Exception {
+  void aKeyThatMayBeMissingMayComeLateInAPipe() throws Exception {
     trucks.declare("later", Trucks.TAGS);
     String rows =
         (Samples.json(0) + "\n").repeat(12_000) + Samples.json(1).replace("}", ",\"bearing\":273}");
-    Gridfold.run(command(cluster.url(0), "import", "later", "--tag=heading=bearing", "-"), rows)
+    Gridfold.run(command(cluster.url(0), "import", "later", "--tag=heading=bearing?", "-"), rows)
         .succeeded();
     Samples.assertHolds(2, cluster, 0, "later");
   }
@@ -239,20 +237,6 @@ class KeptTagsIT {
           Gridfold.run(command(gate.url(), "import", "hidden", "-"), Trucks.csv(50)));
     }
     trucks.assertHolds(0, "hidden");
-  }
-
-  @Test
-  void anOlderCommandThatKnowsTooFewTagsIsRefused() throws Exception {
-    trucks.declare("older", Trucks.TAGS);
-    String some = Trucks.csv(5).replace(",heading", "").replace(",273", "");
-    String none = some.replace(",class", "").replace(",truck", "");
-    assertEquals(400, post("older", none).statusCode());
-    assertEquals(400, post("older", some).statusCode());
-    assertEquals(200, post("older", Trucks.csv(5)).statusCode());
-    assertEquals(5, cluster.write(0, "older", none).get("accepted").asInt());
-    assertEquals(
-        5, trucks.client().write("older", "text/csv", none.getBytes(UTF_8), Map.of()).accepted());
-    trucks.assertHolds(5, "older");
   }
 
   @Test
@@ -314,12 +298,11 @@ class KeptTagsIT {
     cluster.write(0, dataset, Trucks.csv(count));
   }
 
-  /** With the headers of a command from before 0.5.1, and again after a passing refusal. */
+  /** It posts again after a passing refusal. */
   private static HttpResponse<String> post(String dataset, String csv) throws Exception {
     var request =
         HttpRequest.newBuilder(URI.create(cluster.url(0) + "/v1/datasets/" + dataset + "/readings"))
             .header("Content-Type", "text/csv")
-            .header("Gridfold-Cluster", trucks.client().clusterId().orElseThrow())
             .POST(BodyPublishers.ofString(csv))
             .build();
     var replies = new ArrayList<HttpResponse<String>>();

@@ -115,7 +115,7 @@ class TaggedExportTest {
     check.add(
         Input.parse(
                 InputFormat.CSV,
-                InputOptions.of(Map.of(), tags),
+                InputOptions.of(Map.of(), tags).droppingTags(),
                 csv.getBytes(UTF_8),
                 Long.MAX_VALUE / 2)
             .rows());
@@ -139,10 +139,10 @@ class TaggedExportTest {
   }
 
   private static int load(String text, Tags tags, boolean partial) throws IOException {
-    var options = InputOptions.of(Map.of("on_error", "skip"), tags);
+    var options = InputOptions.of(Map.of("on_error", "skip", "drop_tags", "true"), tags);
     var in = new BufferedInputStream(new ByteArrayInputStream(text.getBytes(UTF_8)));
     List<Rows> batches = new ArrayList<>();
-    new ImportReader(in, false, new ImportReader.Settings(null, options, false, partial))
+    ImportReader.ofFile(in, new ImportReader.Settings(null, options, false, partial, false))
         .read(_ -> {}, batches::add);
     return Rows.join(batches).size();
   }

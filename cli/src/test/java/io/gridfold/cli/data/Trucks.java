@@ -13,10 +13,10 @@ public record Trucks(TestCluster cluster) {
   public static final String TAGS = "{\"class\":[\"car\",\"truck\"],\"heading\":\"angle\"}";
   public static final String CLASS_ONLY = "{\"class\":[\"car\",\"truck\"]}";
 
-  /** Spelt as an export is. */
+  /** Their times are not spelt as an export's are. */
   public static String csv(int count) {
     return IntStream.range(0, count)
-        .mapToObj(n -> "v%d,2023-01-05T08:00:00.000Z,52.5,13.4,%d,truck,273\n".formatted(n, n))
+        .mapToObj(n -> "v%d,2023-01-05T08:00:00Z,52.5,13.4,%d,truck,273\n".formatted(n, n))
         .collect(Collectors.joining("", "sensor,time,lat,lon,value,class,heading\n", ""));
   }
 

@@ -164,7 +164,9 @@ class KafkaRecordsIT extends KafkaFixture {
     live.write(0, "unit", Samples.HEADER + "a," + 1000 * seconds + ",1,1,0\n");
     Gridfold.run("retention", "unit", "1d", "--url", live.urls()).succeeded();
     sendText("unit", Samples.HEADER + "b," + seconds + ",1,1,1\n");
-    assertFails("past the dataset's retention", toEnd(live, "unit", "--time-unit=ms"));
+    assertFails(
+        "past the dataset's retention",
+        toEnd(live, "unit", "--time-unit=ms", "--early-times=allow"));
     toEnd(live, "unit", "--time-unit=s").succeeded();
     Samples.assertHolds(2, live, 0, "unit");
   }

@@ -176,6 +176,30 @@ class ParquetTest {
     assertEquals(List.of(16L), badRows.stream().map(Parsed.BadRow::line).toList());
   }
 
+  @Test
+  void norIsAFileThatFastparquetAppendedToOrLeftEmpty() throws IOException {
+    read(sample("fastparquet-empty"), "");
+    assertEquals(List.of(), readings);
+    read(sample("fastparquet-appended"), "");
+    assertEquals(
+        List.of("a", "b", "c", "d"), readings.stream().map(row -> row.substring(0, 1)).toList());
+  }
+
+  @Test
+  void aTimestampIn1970MayHaveBeenWrittenInAWrongUnit() throws IOException {
+    var rows = new RowsBuilder(2);
+    rows.add("a", 31_536_000_000L, 1, 2, 3);
+    rows.add("a", 1_709_280_000, 1, 2, 3);
+    Path file = dir.resolve("seconds");
+    try (var out = Files.newOutputStream(file);
+        var table = new ParquetOutput(out, 7, Tags.NONE)) {
+      table.write(rows.build());
+      table.finish();
+    }
+    String message = assertThrows(BadInputException.class, () -> read(file, "")).getMessage();
+    assertTrue(message.startsWith("row 2: ") && message.contains("early_times=allow"), message);
+  }
+
   private Path declaring(Path file, String column, UnaryOperator<LogicalType> change)
       throws IOException {
     return declaring(file, column, RepetitionType.OPTIONAL, change);
@@ -279,7 +303,7 @@ class ParquetTest {
       export.finish();
     }
     assertTrue(ParquetInput.isExportIn(file));
-    read(file, "");
+    read(file, "early_times=allow");
     assertEquals(spelt(rows), readings);
   }
 

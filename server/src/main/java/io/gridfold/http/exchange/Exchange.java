@@ -422,12 +422,12 @@ final class Exchange {
     if (error.code == HttpError.Code.OVERLOADED || error.code == HttpError.Code.UNAVAILABLE) {
       replyHeaders.setInt(HttpHeaderNames.RETRY_AFTER, 1);
     }
+    boolean influx = InfluxDialect.isTargetOf(request);
     reply(
-        HttpResponseStatus.valueOf(error.code.status),
+        HttpResponseStatus.valueOf(
+            influx ? InfluxDialect.status(request.uri(), error.code) : error.code.status),
         Json.TYPE,
-        InfluxDialect.isTargetOf(request)
-            ? InfluxDialect.errorJson(request.uri(), error)
-            : error.toJson());
+        influx ? InfluxDialect.errorJson(request.uri(), error) : error.toJson());
   }
 
   /** Ends a reply that has begun, so that it cannot be taken for whole. */

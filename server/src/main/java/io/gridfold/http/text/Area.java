@@ -117,13 +117,17 @@ public record Area(long westE7, int southE7, long eastE7, int northE7, boolean c
 
   public boolean holds(Rows rows) {
     for (int row = 0; row < rows.size(); row++) {
-      int lon = rows.lonE7()[row];
-      int lat = rows.latE7()[row];
-      if (!holds(lon, lat, lon, lat, false)) {
+      if (!holds(rows, row)) {
         return false;
       }
     }
     return true;
+  }
+
+  public boolean holds(Rows rows, int row) {
+    int lon = rows.lonE7()[row];
+    int lat = rows.latE7()[row];
+    return holds(lon, lat, lon, lat, false);
   }
 
   public boolean holds(Region region) {

@@ -26,6 +26,7 @@ public final class HttpError extends RuntimeException {
     UNSUPPORTED_MEDIA_TYPE(415),
     EXPECTATION_FAILED(417),
     EXPIRED(422),
+    PARTIAL_WRITE(422),
     ADMIN_CUT_REQUIRED(428),
     OVERLOADED(429),
     RATE_LIMITED(429),

@@ -20,6 +20,15 @@ public final class InfluxDialect {
   }
 
   /**
+   * The status of a refusal on either path. Telegraf drops a batch that gets any 4xx, but for 401,
+   * 403 and 429 on version 2's. So a refusal that a resend would mend must have none.
+   */
+  public static int status(String uri, HttpError.Code code) {
+    boolean passing = code.status == 408 || (code.status == 429 && uri.startsWith(V1_PATH));
+    return passing ? HttpError.Code.UNAVAILABLE.status : code.status;
+  }
+
+  /**
    * The body of a refusal on either path. Version 2's clients look for the code and the message at
    * the top, and version 1's for a text in {@code error}.
    */
@@ -39,7 +48,7 @@ public final class InfluxDialect {
    * unless the text has one of InfluxDB's phrases for a lasting refusal.
    */
   private static String leadingWords(HttpError.Code code) {
-    if (code == HttpError.Code.EXPIRED) {
+    if (code.status == HttpError.Code.PARTIAL_WRITE.status) {
       return ""; // Its message has the phrase.
     }
     return switch (code.status) {

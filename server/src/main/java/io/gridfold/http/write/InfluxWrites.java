@@ -3,11 +3,14 @@ package io.gridfold.http.write;
 import io.gridfold.api.Service;
 import io.gridfold.http.exchange.Exchange;
 import io.gridfold.http.exchange.KnownTags;
+import io.gridfold.http.text.Area;
 import io.gridfold.http.text.HttpError;
 import io.gridfold.http.text.Parameters;
 import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
+import io.gridfold.input.text.BadInputException;
+import io.gridfold.reading.Rows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -23,10 +26,12 @@ public final class InfluxWrites {
           "lon",
           "value",
           "exponents",
+          "early_times",
           "hemispheres",
           "constant",
           InputOptions.ANY_TAG,
-          "unknown");
+          "unknown",
+          "on_error");
 
   /** Clients send these unasked, and they mean nothing here. */
   private static final List<String> IGNORED =
@@ -58,6 +63,8 @@ public final class InfluxWrites {
     var options = new HashMap<>(parameters.values());
     options.keySet().removeIf(name -> !READ.contains(InputOptions.listedAs(name)));
     options.remove("precision", "");
+    // These clients never mend a refused batch, so one bad line must not cost the others.
+    options.putIfAbsent("on_error", "skip");
     return new WriteRequest(
         dataset,
         InputFormat.LINE,
@@ -66,13 +73,46 @@ public final class InfluxWrites {
         InfluxWrites::reply);
   }
 
+  /**
+   * Takes the rows outside the token's area for bad ones. After a 403 these clients would send the
+   * batch again for ever, ahead of all later ones.
+   */
+  static Parsed insideArea(Exchange exchange, WriteRequest write, Parsed parsed) {
+    Rows rows = parsed.rows();
+    if (!(exchange.permit.account().grant().area() instanceof Area area) || area.holds(rows)) {
+      return parsed;
+    }
+    String cause =
+        "a position is outside this token's area, which is " + String.join(",", area.edges());
+    if (!write.options().skipsBadRows()) {
+      throw HttpError.badRequest(cause);
+    }
+    return parsed.rejectingAllBut(row -> area.holds(rows, row), cause);
+  }
+
   private static void reply(Exchange exchange, Parsed parsed, Service.Written written) {
+    if (parsed.rejected() > 0 && parsed.rows().size() == 0) {
+      throw firstFault(parsed);
+    }
     exchange.replyHeaders.set("Gridfold-Cut", written.cut());
     if (written.earliestCut() < written.cut()) {
       exchange.replyHeaders.set("Gridfold-Earliest-Cut", written.earliestCut());
     }
+    // Clients know a partial write by its first words, and do not send it again.
+    if (parsed.rejected() > 0) {
+      throw new HttpError(
+          HttpError.Code.PARTIAL_WRITE,
+          "partial write: unable to parse some lines, dropped="
+              + parsed.rejected()
+              + (written.expired() > 0
+                  ? ", points beyond retention policy dropped=" + written.expired()
+                  : "")
+              + "; the other "
+              + (parsed.rows().size() - written.expired())
+              + " are stored; "
+              + firstFault(parsed).getMessage());
+    }
     if (written.expired() > 0) {
-      // Clients know a partial write by these first words, and do not send it again.
       throw new HttpError(
           HttpError.Code.EXPIRED,
           "partial write: points beyond retention policy dropped="
@@ -82,5 +122,12 @@ public final class InfluxWrites {
               + " are stored");
     }
     exchange.replyNoContent();
+  }
+
+  private static BadInputException firstFault(Parsed parsed) {
+    Parsed.BadRow first = parsed.errors().getFirst();
+    return first.line() == 0
+        ? new BadInputException(first.message())
+        : InputFormat.LINE.fault(first.line(), first.message());
   }
 }

@@ -43,6 +43,7 @@ public final class CsvInput {
   private final Batches batches;
   private final CsvTop top;
   private int linesAboveRows;
+  private long plainRows;
 
   /** How much lower FastCSV's line numbers are than the input's. */
   private long linesLeftOut;
@@ -71,7 +72,9 @@ public final class CsvInput {
   }
 
   public void read(InputStream stream) throws IOException {
-    var in = new BufferedInputStream(stream);
+    var in =
+        new BufferedInputStream(
+            options.splitsAtBlanks ? new BlankRuns(stream, options.hasQuotes) : stream);
     try {
       in.mark(REREAD_BYTES);
       boolean marked = mayStartMark((byte) in.read());
@@ -115,22 +118,23 @@ public final class CsvInput {
       text.skipLine();
     }
     linesLeftOut = linesAboveRows - 1L;
-    if (PlainRow.suits(options, layout.likelyMark())
-        && options.hasQuotes
-        && MisspeltTags.inColumns(layout, options).isEmpty()) {
+    if (PlainRow.suits(options, layout.likelyMark()) && options.hasQuotes) {
       var row = new PlainRow(text, options, layout.likelyMark(), clockMillis, batches);
-      linesLeftOut += new PlainCsv(text, row, layout, options).read();
+      plainRows = new PlainCsv(text, row, layout, options).read();
+      linesLeftOut += plainRows;
     }
     return text.hasMore() ? text.rest("\n") : null;
   }
 
   /** It spares most requests a tokenizer and its buffers. */
   private boolean takeUsualHeader(InputStream in) throws IOException {
+    if (!options.expectsUsualHeader()) {
+      return false;
+    }
     var start =
         new String(in.readNBytes(CsvExport.HEADER.length() + 1), StandardCharsets.ISO_8859_1);
     in.reset();
-    return options.expectsUsualHeader()
-        && (start.equals(CsvExport.HEADER + "\n") || start.equals(CsvExport.HEADER + "\r"))
+    return (start.equals(CsvExport.HEADER + "\n") || start.equals(CsvExport.HEADER + "\r"))
         && top.take(CsvExport.HEADER);
   }
 
@@ -156,7 +160,8 @@ public final class CsvInput {
     }
     var draft = new RowDraft(options, layout.likelyMark(), clockMillis, batches);
     var comments = new LaterComments(batches);
-    var rows = new CsvRows(layout, options, draft, comments, linesLeftOut, linesAboveRows);
+    var rows =
+        new CsvRows(layout, options, draft, comments, linesLeftOut, linesAboveRows, plainRows > 0);
     CsvReader<CsvRows> reader =
         open.apply(
             builder()

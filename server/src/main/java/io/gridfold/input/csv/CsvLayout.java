@@ -15,7 +15,7 @@ import java.util.List;
  *
  * @param fields for each column, the mask of the fields that it holds
  * @param columns for each field, the column that holds it, or -1
- * @param named the columns up to the last that has a name, which every row must have
+ * @param named the columns up to the last that has a name
  * @param missing the mask of the needed fields that no column holds
  * @param repeated the mask of the fields that two columns match equally well
  * @param padded whether the header has blanks around its names, so that those in rows are layout
@@ -60,7 +60,10 @@ public record CsvLayout(
     }
     int[] fields = new int[names.size()];
     int found = 0;
-    int unused = ranks[Field.TIME.index()] > 0 ? Field.TIME_PARTS : 0;
+    int unused = 0;
+    for (Field whole : Field.JOINED) {
+      unused |= ranks[whole.index()] > 0 ? whole.parts() : 0;
+    }
     for (Field field : Field.ALL) {
       if (ranks[field.index()] > 0 && (unused & field.bit()) == 0) {
         fields[columns[field.index()]] |= field.bit();
@@ -69,9 +72,7 @@ public record CsvLayout(
         columns[field.index()] = -1;
       }
     }
-    int missing =
-        (options.neededFields() | (options.names.givenFields() & Field.TAGS))
-            & ~Field.withJoinedTime(found);
+    int missing = options.missingBeside(found);
     return new CsvLayout(
         separator,
         fields,
@@ -111,6 +112,15 @@ public record CsvLayout(
   /** The decimal mark, until a position shows another. */
   char likelyMark() {
     return separator == ';' ? ',' : '.';
+  }
+
+  /** The mask of the fields that some column holds. */
+  public int held() {
+    int held = 0;
+    for (int mask : fields) {
+      held |= mask;
+    }
+    return held;
   }
 
   /** The column that holds a field, or -1. */

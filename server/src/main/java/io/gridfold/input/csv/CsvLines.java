@@ -6,6 +6,7 @@ import io.gridfold.input.row.Field;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.TimeReader;
 import io.gridfold.input.text.Decimals;
+import io.gridfold.input.text.InputLimits;
 import io.gridfold.input.text.Times;
 import java.util.Arrays;
 import java.util.List;
@@ -15,12 +16,6 @@ import java.util.regex.Pattern;
 final class CsvLines {
   /** The comma comes last, since rows with the other separators may hold decimal commas. */
   static final String SEPARATORS = "\t;|,";
-
-  /**
-   * As wide as a spreadsheet. Each cell that is split off takes some 50 bytes, so the rest of a
-   * wider line stays one further cell.
-   */
-  static final int MAX_COLUMNS = 16_384;
 
   private static final Pattern ANY_SEPARATOR = Pattern.compile("[" + SEPARATORS + "]");
 
@@ -53,7 +48,7 @@ final class CsvLines {
 
   /** The cells of a line whose separator is unknown. */
   static List<String> pieces(String line) {
-    return List.of(ANY_SEPARATOR.split(line.replace("\"", ""), MAX_COLUMNS + 1));
+    return List.of(ANY_SEPARATOR.split(line.replace("\"", ""), InputLimits.MAX_COLUMNS + 1));
   }
 
   static boolean isEmpty(String line) {
@@ -72,7 +67,8 @@ final class CsvLines {
   /** The cells of a line whose quotes are plain text. */
   static List<String> split(String line, char separator) {
     return Arrays.asList(
-        line.split(separator == '|' ? "\\|" : String.valueOf(separator), MAX_COLUMNS + 1));
+        line.split(
+            separator == '|' ? "\\|" : String.valueOf(separator), InputLimits.MAX_COLUMNS + 1));
   }
 
   static int filled(List<String> cells) {

@@ -9,10 +9,7 @@ import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.RowDraft;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.InputLimits;
-import io.gridfold.input.text.SensorText;
-import io.gridfold.reading.Tag;
 import java.util.List;
-import java.util.Map;
 
 /** Takes FastCSV's cells straight from its buffer into a {@link RowDraft}. One thread uses it. */
 final class CsvRows extends CsvCallbackHandler<CsvRows> {
@@ -23,13 +20,13 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
 
   private final CsvLayout layout;
   private final InputOptions options;
-  private final boolean joinsTime;
+  private final int heldFields;
   private final RowDraft draft;
   private final RowWidth width;
   private final WideLines wideLines;
   private final LaterHeader laterHeader;
   private final LaterComments comments;
-  private final Map<Integer, Field> nearTags;
+  private final SensorCell sensor;
   private final long linesLeftOut;
   private final long firstLine;
   private long line;
@@ -42,7 +39,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   /** The record's first character, which is a quote if its first cell is quoted or empty. */
   private char firstChar;
 
-  private final SplitNumbers splitNumbers;
+  private boolean hasBareCell;
 
   CsvRows(
       CsvLayout layout,
@@ -50,7 +47,8 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
       RowDraft draft,
       LaterComments comments,
       long linesLeftOut,
-      long linesAboveRows) {
+      long linesAboveRows,
+      boolean hasPlainRows) {
     this.layout = layout;
     this.options = options;
     this.draft = draft;
@@ -58,10 +56,11 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     this.linesLeftOut = linesLeftOut;
     firstLine = linesAboveRows + 1;
     width = new RowWidth(layout, options);
-    splitNumbers = new SplitNumbers(layout, options);
+    width.isShown = hasPlainRows;
+
     wideLines = new WideLines(layout);
-    nearTags = MisspeltTags.inColumns(layout, options);
-    joinsTime = layout.column(Field.DATE) >= 0;
+    sensor = new SensorCell(layout, options, draft);
+    heldFields = layout.held();
     laterHeader = new LaterHeader(layout, options, linesAboveRows);
   }
 
@@ -78,7 +77,8 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     filledCells = 0;
     chars = 0;
     quotedCells = 0;
-    splitNumbers.beginRow();
+    hasBareCell = false;
+    sensor.beginRow();
     wideLines.beginRecord();
   }
 
@@ -92,8 +92,9 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     }
     int until = from + length;
     boolean plain = !quoted && length > 0 && isPlain(text[from]) && isPlain(text[until - 1]);
-    if (plain && Integer.bitCount(fields) == 1) {
+    if (plain && Integer.bitCount(fields) == 1 && !Field.first(fields).isOfSensor()) {
       filledCells = cells;
+      hasBareCell = true;
       draft.setTrimmed(Field.first(fields), text, from, until);
       endCell(fields, text, from, until, false);
     } else if (column == 0 && !quoted && length > 0 && text[from] == BYTE_ORDER_MARK) {
@@ -117,10 +118,15 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     int first = RowDraft.skipBlanks(text, from, until);
     if (first < until) {
       filledCells = cells;
+      hasBareCell |= !quoted;
     }
     boolean trim = layout.padded() && !quoted;
     setFields(
-        fields, text, trim ? first : from, trim ? RowDraft.dropBlanks(text, first, until) : until);
+        fields,
+        text,
+        trim ? first : from,
+        trim ? RowDraft.dropBlanks(text, first, until) : until,
+        quoted);
     endCell(fields, text, from, until, quoted);
   }
 
@@ -128,36 +134,22 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     if (cells == 1) {
       firstChar = quoted || from == until ? '"' : text[from];
     }
-    if (width.commasMaySplit()) {
-      splitNumbers.add(cells - 1, fields, text, from, until, quoted);
-    }
     if (fields == 0 && !layout.noHemispheres().get(cells - 1)) {
       draft.passUnread(text, from, until);
     }
-    if (fields == 0 && !nearTags.isEmpty() && nearTags.get(cells - 1) instanceof Field tag) {
-      refuseValueOf(tag, text, from, until);
-    }
-    if ((fields & ~Field.TIME_PARTS) == 0 || draft.isFaulty()) {
+    if ((fields & ~Field.PARTS) == 0 || draft.isFaulty()) {
       laterHeader.keep(cells - 1, text, from, until);
     }
   }
 
-  private void refuseValueOf(Field tag, char[] text, int start, int end) {
-    int from = RowDraft.skipBlanks(text, start, end);
-    if (options.columns != null
-        && options.tagReader.choice(tag.tag(), text, from, RowDraft.dropBlanks(text, from, end))
-            > Tag.NULL) {
-      draft.fail(
-          tag,
-          MisspeltTags.faultOfColumn(options.columns.get(cells - 1), options.names.title(tag)));
-    }
-  }
-
-  private void setFields(int fields, char[] text, int from, int until) {
+  private void setFields(int fields, char[] text, int from, int until, boolean quoted) {
     for (int mask = fields; mask != 0; mask &= mask - 1) {
       Field field = Field.first(mask);
-      boolean guarded = field == Field.SENSOR && SensorText.hasGuard(text, from, until);
-      draft.set(field, text, guarded ? from + 1 : from, until);
+      if (field.isOfSensor()) {
+        sensor.set(field, text, from, until, quoted);
+      } else {
+        draft.set(field, text, from, until);
+      }
     }
   }
 
@@ -171,9 +163,11 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
 
   /** Ends the record that FastCSV has just given. */
   void endRow() {
-    String fault = width.fault(cells, filledCells, splitNumbers);
-    if (joinsTime && fault == null) {
-      draft.joinTime();
+    String fault = width.fault(cells, filledCells);
+    if (fault == null) {
+      draft.complete(heldFields);
+      // A line of fillers or units has other faults, which say more.
+      fault = draft.isFaulty() && !draft.isKeptWithBadTags() ? null : sensor.fault(hasBareCell);
     }
     boolean good = fault == null && (!draft.isFaulty() || draft.isKeptWithBadTags());
     boolean exported = good && isQuotedAsExport();
@@ -220,7 +214,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   private String hint(List<String> texts) {
     int time = Math.max(layout.column(Field.TIME), layout.column(Field.DATE));
     boolean timeless = time >= texts.size() || !CsvLines.hasDigit(texts.get(time));
-    String title = timeless || cells < layout.fields().length ? titleHint() : "";
+    String title = timeless || cells < width.cells ? titleHint() : "";
     return title.isEmpty() && timeless && !options.skipsBadRows()
         ? "; if the line holds units, a total or a note, remove it or give on_error=skip"
         : title;

@@ -180,7 +180,7 @@ final class CsvTop {
     char separator = header.separator();
     if (record.startsWith("{\"") || record.startsWith("[{") || record.equals("[")) {
       miss(0, first, "this is JSON, not CSV; JSON allows no comment or title above it");
-    } else if (header.missing() != options.neededFields()) {
+    } else if (header.missing() != options.neededKeys()) {
       miss(Integer.bitCount(header.missing()), first, fault);
     } else if (CsvLayout.of(separator, CsvLines.split(record, separator), options).missing() == 0) {
       miss(0, first, CsvLines.BROKEN_QUOTE);
@@ -190,7 +190,7 @@ final class CsvTop {
           first,
           "no header names the columns sensor, time, lat, lon and value, separated by commas,"
               + " semicolons or tabs; name other columns with sensor=NAME and so on, or list those"
-              + " of a file with no header in columns=");
+              + " of a file with no header in columns=. If blanks set the cells apart, give separator=blank. If each line ends in a JSON object, give prefix=skip");
     }
   }
 
@@ -208,7 +208,10 @@ final class CsvTop {
       if (isEmptyOrComment(lines.get(at))) {
         continue;
       }
-      miss(0, at, "the cells must be separated by commas, semicolons or tabs");
+      miss(
+          0,
+          at,
+          "the cells must be separated by commas, semicolons or tabs; for blanks give separator=blank");
       for (char separator : SEPARATORS) {
         int count = CsvLines.filledWithoutQuotes(lines.get(at), separator);
         if (count > most) {
@@ -322,9 +325,9 @@ final class CsvTop {
   }
 
   private @Nullable String fault(CsvLayout candidate) {
-    if (candidate.fields().length > CsvLines.MAX_COLUMNS) {
+    if (candidate.fields().length > InputLimits.MAX_COLUMNS) {
       return "the header has over "
-          + CsvLines.MAX_COLUMNS
+          + InputLimits.MAX_COLUMNS
           + " columns, which is the limit. "
           + InputLimits.LOST_LINE_ENDS;
     }

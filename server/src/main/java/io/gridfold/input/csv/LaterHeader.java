@@ -4,6 +4,7 @@ import io.gridfold.input.row.Field;
 import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.text.BadInputException;
+import io.gridfold.input.text.InputLimits;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
@@ -43,7 +44,7 @@ final class LaterHeader {
   }
 
   void keep(int column, char[] text, int from, int until) {
-    if (column > CsvLines.MAX_COLUMNS) {
+    if (column > InputLimits.MAX_COLUMNS) {
       return;
     }
     int length = until - from;
@@ -72,7 +73,7 @@ final class LaterHeader {
 
   /** The cells of the latest row. */
   List<String> cells(int count, String sensor) {
-    String[] cells = new String[Math.min(count, CsvLines.MAX_COLUMNS + 1)];
+    String[] cells = new String[Math.min(count, InputLimits.MAX_COLUMNS + 1)];
     int sensorColumn = layout.column(Field.SENSOR);
     Arrays.setAll(cells, column -> column == sensorColumn ? sensor : DATA);
     for (int at = 0, start = 0; at < places.size(); start = places.getInt(at + 1), at += 2) {

@@ -4,6 +4,7 @@ import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.PlainRow;
 import io.gridfold.input.row.PlainText;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
 /** Reads lines of CSV that hold one {@link PlainRow} each. One thread uses it. */
@@ -19,9 +20,10 @@ public final class PlainCsv implements BooleanSupplier {
   public PlainCsv(PlainText text, PlainRow row, CsvLayout layout, InputOptions options) {
     this.text = text;
     this.row = row;
-    columns = layout.fields();
+    var width = new RowWidth(layout, options);
+    columns = Arrays.copyOf(layout.fields(), width.cells);
     separator = layout.separator();
-    filled = new RowWidth(layout, options).surelyFilled();
+    filled = width.mostFilled;
   }
 
   /** Reads rows until one is not plain, and returns how many it has read. */
@@ -32,7 +34,7 @@ public final class PlainCsv implements BooleanSupplier {
       }
     }
     long rows = 0;
-    while (text.take(this)) {
+    while (text.takeLine(this)) {
       rows++;
     }
     return rows;

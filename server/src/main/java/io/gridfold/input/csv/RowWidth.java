@@ -1,25 +1,38 @@
 package io.gridfold.input.csv;
 
 import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.text.BadInputException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rule that a row of CSV is as wide as its header or {@code columns=}. Rows that were joined
- * never are, and nor is one whose number was split at an unquoted comma.
+ * The rule that all rows of CSV have one width: that of the header or {@code columns=}, or what
+ * {@code cells=} says. Rows that were joined never do, and nor does one with a cell that was split
+ * at an unquoted separator. One thread uses it.
  */
-record RowWidth(CsvLayout layout, InputOptions options) {
-  /** The cells that every row has. A header's last columns may be missing if they have no name. */
-  private int least() {
-    return options.columns == null ? layout.named() : layout.fields().length;
-  }
+final class RowWidth {
+  final int cells;
 
-  boolean commasMaySplit() {
-    return layout.separator() == ',' && options.decimalMark != '.';
-  }
+  /** A row's further cells must be empty. */
+  final int mostFilled;
 
-  /** So many of a row's first cells may be filled, whatever they hold. */
-  int surelyFilled() {
-    return commasMaySplit() ? least() : layout.fields().length;
+  private final InputOptions options;
+  private final int columns;
+  private final int named;
+
+  /** Whether some row has had that width, so that another cannot be that of all. */
+  boolean isShown;
+
+  RowWidth(CsvLayout layout, InputOptions options) {
+    this.options = options;
+    columns = layout.fields().length;
+    named = layout.named();
+    cells = options.cells > 0 ? options.cells : columns;
+    // A header's last separator may be all that makes room for a split cell.
+    mostFilled = options.columns == null && options.cells == 0 ? named : Math.min(columns, cells);
+    if (cells < named) {
+      throw new BadInputException(
+          "cells=" + cells + " is too few for the " + named + " columns up to the last name");
+    }
   }
 
   /**
@@ -27,32 +40,44 @@ record RowWidth(CsvLayout layout, InputOptions options) {
    *
    * @param filled the cells up to the last that is not empty
    */
-  @Nullable String fault(int cells, int filled, SplitNumbers splits) {
-    int columns = layout.fields().length;
-    if (cells < least()) {
-      return count(cells, columns);
+  @Nullable String fault(int found, int filled) {
+    if (found >= cells && (options.takesFurtherCells || (found == cells && filled <= mostFilled))) {
+      isShown |= filled > 0;
+      return null;
     }
-    if (filled > columns && !options.takesFurtherCells) {
-      return count(cells, columns)
-          + (filled >= 2 * layout.named() - 1
-              ? "; it may be two rows, as where a file with no last line end was joined to another"
-              : "; put quotes around a cell that holds the separator or a decimal comma")
-          + (options.columns == null
-              ? ""
-              : ". To pass over cells, add a comma to columns= for each, or end it with ,...");
+    if (found == cells) {
+      return "cell "
+          + filled
+          + " is not empty, but has no name; put quotes around a cell that holds the separator or a decimal comma"
+          + (filled <= columns && !isShown
+              ? ". If every row has such a column, give cells=" + found
+              : "");
     }
-    if ((cells > columns || filled > least()) && splits.found(cells, least())) {
-      return count(cells, least())
-          + "; put quotes around a decimal comma, or give decimal=point if there is none";
-    }
-    return null;
+    return "the row has "
+        + found
+        + (found == 1 ? " cell" : " cells")
+        + (options.cells > 0
+            ? " but cells= says "
+            : options.columns == null ? " but the header has " : " but columns= lists ")
+        + cells
+        + advice(found, filled);
   }
 
-  private String count(int cells, int columns) {
-    return "the row has "
-        + cells
-        + (cells == 1 ? " cell" : " cells")
-        + (options.columns == null ? " but the header has " : " but columns= lists ")
-        + columns;
+  private String advice(int found, int filled) {
+    if (found < cells) {
+      return found >= named && !isShown && options.cells == 0 && options.columns == null
+          ? ". If only the header ends in a separator, give cells=" + found
+          : "";
+    }
+    String cause =
+        filled >= 2 * named - 1
+            ? "; it may be two rows, as where a file with no last line end was joined to another"
+            : "; put quotes around a cell that holds the separator or a decimal comma";
+    if (filled <= columns && !isShown && options.cells == 0) {
+      return cause + ". If every row ends in a separator, give cells=" + found;
+    }
+    return options.columns == null
+        ? cause
+        : cause + ". To pass over cells, add a comma to columns= for each, or end it with ,...";
   }
 }

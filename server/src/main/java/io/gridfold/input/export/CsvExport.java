@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
 import io.gridfold.input.text.AsciiBuffer;
 import io.gridfold.input.text.Decimals;
+import io.gridfold.input.text.NullMarks;
 import io.gridfold.input.text.SensorText;
 import io.gridfold.input.text.Times;
 import io.gridfold.reading.Rows;
@@ -54,7 +55,8 @@ public final class CsvExport {
       out.reserve(MAX_ROW_BYTES);
       int offset = rows.sensorOffsets()[row];
       boolean doubtful =
-          SensorText.mayBeRounded(rows.sensorBytes(), offset, rows.sensorLength(row));
+          SensorText.mayBeRounded(rows.sensorBytes(), offset, rows.sensorLength(row))
+              || NullMarks.is(rows.sensorBytes(), offset, offset + rows.sensorLength(row));
       if (!doubtful && isPlain(rows.sensorBytes(), offset, rows.sensorLength(row))) {
         out.put(rows.sensorBytes(), offset, rows.sensorLength(row));
       } else {

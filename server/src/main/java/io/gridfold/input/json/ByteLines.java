@@ -65,6 +65,16 @@ final class ByteLines {
     return read > 0;
   }
 
+  /** Leaves out what the line has before the first such byte, if it has one. */
+  void skipTo(char first) {
+    for (int at = start; at < end; at++) {
+      if (buffer[at] == first) {
+        start = at;
+        return;
+      }
+    }
+  }
+
   /** Whether that is why {@link #next} has failed. */
   boolean isTooLong() {
     return tooLong;

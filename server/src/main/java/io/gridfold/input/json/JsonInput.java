@@ -4,7 +4,9 @@ import static io.gridfold.input.text.BadInputException.quote;
 
 import io.gridfold.input.export.CsvExport;
 import io.gridfold.input.row.Batches;
+import io.gridfold.input.row.Field;
 import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.InputKey;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.KeyPath;
 import io.gridfold.input.row.PlainRow;
@@ -77,6 +79,8 @@ public final class JsonInput {
           readGeoJson(parser);
         } else if (options.rows != null) {
           readOuterObject(parser, options.rows);
+        } else if (parser.currentToken() == JsonToken.START_OBJECT) {
+          readLoneObject(parser);
         } else {
           readOnlyArray(parser);
         }
@@ -191,15 +195,24 @@ public final class JsonInput {
     }
   }
 
+  private void readLoneObject(JsonParser parser) {
+    String fault = row.read(parser);
+    boolean placeless = (row.seen() & (Field.LAT.bit() | Field.POSITION.bit())) == 0;
+    end(
+        element++,
+        fault != null && placeless
+            ? fault
+                + ". If this is no reading, "
+                + NAME_THE_ARRAY
+                + ", or send GeoJSON as application/geo+json"
+            : fault);
+  }
+
   private void readOnlyArray(JsonParser parser) throws IOException {
     if (parser.currentToken() != JsonToken.START_ARRAY) {
-      throw new BadInputException(
-          "JSON input must be an array of objects; "
-              + NAME_THE_ARRAY
-              + ", send one object a line as application/x-ndjson, or send GeoJSON as"
-              + " application/geo+json");
+      throw new BadInputException("JSON input must be an object, or an array of objects");
     }
-    readElements(parser);
+    readElements(parser, null);
     if (parser.nextToken() != null) {
       throw format.fault(element, "more follows the array's end");
     }
@@ -207,7 +220,9 @@ public final class JsonInput {
 
   /** An object without the array is bad, or a misspelt name would store nothing in silence. */
   private void readOuterObject(JsonParser parser, String rows) throws IOException {
-    int arrays = readArraysAt(parser, new KeyPath(rows));
+    var outer = new OuterObject(options, row, fault -> end(element++, fault));
+    int arrays = readArraysAt(parser, new KeyPath(rows), row.root, outer);
+    outer.release();
     outerObjects++;
     foundRows |= arrays > 0;
     if (arrays > 1) {
@@ -233,24 +248,24 @@ public final class JsonInput {
   }
 
   /** Reads the arrays at a path inside the current value, and counts them. Null is an empty one. */
-  private int readArraysAt(JsonParser parser, KeyPath path) throws IOException {
+  private int readArraysAt(JsonParser parser, KeyPath path, InputKey place, OuterObject outer)
+      throws IOException {
     if (!parser.currentToken().isStructStart()) {
       return 0;
     }
     int arrays = 0;
     for (int index = 0; !parser.nextToken().isStructEnd(); index++) {
-      boolean named = parser.currentToken() == JsonToken.PROPERTY_NAME;
-      String key = named ? parser.currentName() : Integer.toString(index);
-      JsonToken value = named ? parser.nextToken() : parser.currentToken();
+      String key = OuterObject.nextKey(parser, index);
+      JsonToken value = parser.currentToken();
       if (value == JsonToken.START_ARRAY && path.endsWith(key)) {
-        readElements(parser);
+        readElements(parser, outer);
         arrays++;
       } else if (value == JsonToken.VALUE_NULL && path.endsWith(key)) {
         arrays++;
       } else if (path.leadsInto(key)) {
-        arrays += readArraysAt(parser, path.after(key));
+        arrays += readArraysAt(parser, path.after(key), place.inside(key), outer);
       } else {
-        parser.skipChildren();
+        outer.readValue(parser, place.inside(key));
       }
     }
     return arrays;
@@ -265,8 +280,12 @@ public final class JsonInput {
     row.begin();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       if (parser.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
+        if (batches.isLive) {
+          throw new BadInputException(
+              "a GeoJSON collection may name its crs only at its end, so it cannot come through a pipe. Save it to a file, and give import its name");
+        }
         collection = true;
-        readElements(parser);
+        readElements(parser, null);
       } else if (name.equals("crs")) {
         ReferenceSystem.requireWgs84(parser);
       } else {
@@ -278,14 +297,19 @@ public final class JsonInput {
     }
   }
 
-  private void readElements(JsonParser parser) throws IOException {
+  private void readElements(JsonParser parser, @Nullable OuterObject outer) throws IOException {
     boolean shallow =
         parser.streamReadContext().getNestingDepth() + PlainJson.MOST_DEPTH
             <= InputLimits.MAX_JSON_DEPTH;
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      end(element, row.read(parser));
-      element++;
+      if (outer == null) {
+        end(element, row.read(parser));
+        element++;
+      } else {
+        outer.readRow(parser);
+      }
       if (shallow
+          && (outer == null || outer.sharesNothing())
           && !byLines
           && parser.currentToken() == JsonToken.END_OBJECT
           && draft.readsPoints()
@@ -303,12 +327,18 @@ public final class JsonInput {
     }
     for (var lines = new ByteLines(text.rest(""), text.bytes.length, plainLines); lines.next(); ) {
       // Another format's lines are turned away here, since a parser's exception takes microseconds.
-      if (lines.firstVisible() == '{') {
+      if (options.skipsPrefixes) {
+        lines.skipTo('{');
+      }
+      if (lines.firstVisible() == '{'
+          || (lines.firstVisible() == '[' && options.names.arePlaces())) {
         end(lines.number(), readLine(lines));
       } else if (lines.startsWith(CsvExport.BROKEN_OFF)) {
         throw format.fault(lines.number(), CsvExport.BROKEN_OFF_FAULT);
       } else if (lines.firstVisible() >= 0) {
-        end(lines.number(), "each line of NDJSON must be one JSON object, in UTF-8");
+        end(
+            lines.number(),
+            "each line of NDJSON must be one JSON object, in UTF-8; if other text stands before that, give prefix=skip");
       }
     }
   }

@@ -8,6 +8,7 @@ import io.gridfold.input.row.KeyChoice;
 import io.gridfold.input.row.RowDraft;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.ReferenceSystem;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -36,13 +37,36 @@ final class JsonRow {
 
   /** Reads the current value, and gives what is wrong with it as a whole. */
   @Nullable String read(JsonParser parser) {
-    if (parser.currentToken() != JsonToken.START_OBJECT) {
-      parser.skipChildren();
-      return "a reading must be a JSON object";
-    }
+    return read(parser, List.of());
+  }
+
+  /** The same, with values of its outer object for the fields that it has no key for. */
+  @Nullable String read(JsonParser parser, List<OuterObject.Value> shared) {
     begin();
+    boolean array = parser.currentToken() == JsonToken.START_ARRAY;
+    if (parser.currentToken() != JsonToken.START_OBJECT && !(array && options.names.arePlaces())) {
+      parser.skipChildren();
+      return "a reading must be a JSON object"
+          + (array && !feature
+              ? "; for an array, name each field's place, from 0, as in sensor=0, time=3, lon=5 and lat=6"
+              : "");
+    }
     readValue(parser, root);
+    int own = choice.seen();
+    for (OuterObject.Value value : shared) {
+      if ((value.key().match().fields() & own) == 0) {
+        try (JsonParser outer = JsonTokens.parserOf(value.json())) {
+          outer.nextToken();
+          readValue(outer, value.key());
+        }
+      }
+    }
     return finish();
+  }
+
+  /** The mask of the fields that the latest row had a key for. */
+  int seen() {
+    return choice.seen();
   }
 
   void begin() {
@@ -102,7 +126,7 @@ final class JsonRow {
     if (crsFault != null) {
       return crsFault;
     }
-    int missing = options.neededFields() & ~Field.withJoinedTime(choice.seen());
+    int missing = options.missingBeside(choice.seen());
     if (feature && (missing & (Field.LAT.bit() | Field.LON.bit())) != 0) {
       return NOT_A_POINT;
     }
@@ -116,7 +140,7 @@ final class JsonRow {
     JsonToken token = parser.currentToken();
     if (token == JsonToken.VALUE_STRING
         || token == JsonToken.VALUE_NUMBER_INT
-        || (token == JsonToken.VALUE_NUMBER_FLOAT && field != Field.SENSOR)) {
+        || (token == JsonToken.VALUE_NUMBER_FLOAT && !field.isOfSensor())) {
       char[] text = parser.getStringCharacters();
       int from = parser.getStringOffset();
       int until = from + parser.getStringLength();
@@ -139,7 +163,7 @@ final class JsonRow {
               + " with lat=KEY.1 and lon=KEY.0, in the order that they have");
     } else {
       String found = token.isStructStart() ? "an object or array" : parser.getString();
-      String wanted = field == Field.SENSOR ? "an integer" : "a number";
+      String wanted = field.isOfSensor() ? "an integer" : "a number";
       draft.fail(
           field, options.names.title(field) + " must be text or " + wanted + ", not " + found);
     }

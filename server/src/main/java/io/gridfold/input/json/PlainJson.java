@@ -43,7 +43,8 @@ public final class PlainJson {
 
   private long readAll(BooleanSupplier reader) throws IOException {
     long rows = 0;
-    while (PlainRow.suits(options, '.') && text.take(reader)) {
+    while (PlainRow.suits(options, '.')
+        && (withinLine ? text.takeLine(reader) : text.take(reader))) {
       rows++;
     }
     return rows;
@@ -53,7 +54,7 @@ public final class PlainJson {
     row.begin();
     keys.beginRow();
     choice.beginRow();
-    return skip('{') && readMembers(root, 1) && choice.hasExactly(options.neededFields());
+    return skip('{') && readMembers(root, 1) && choice.hasExactly(options.neededKeys());
   }
 
   private boolean readMembers(InputKey object, int depth) {

@@ -42,6 +42,10 @@ public final class LineInput {
       "a line must look like cars,sensor=car-17 lat=52.52,lon=13.4,value=47.5 1799136000250000000,"
           + " with a backslash before any other space, comma or = outside quotes";
 
+  private static final String ONE_FIELD =
+      ". InfluxDB's exports give each field a line of its own; save whole points as CSV in place of one, as with"
+          + " influx -database DB -precision rfc3339 -format csv -execute 'SELECT * FROM cars'";
+
   private final PlainText text;
   private final LineTokens tokens;
   private final InputOptions options;
@@ -52,6 +56,7 @@ public final class LineInput {
   private final InputKey tags;
   private final InputKey fields;
   private long filledLines;
+  private int fieldsInLine;
 
   /** What is wrong with the first filled line if no other follows. */
   private @Nullable BadInputException faultIfAlone;
@@ -72,7 +77,7 @@ public final class LineInput {
     var row = new PlainRow(text, options, '.', clockMillis, batches);
     var plain = new PlainLines(text, row, options, tags, fields, batches);
     while (text.hasMore()) {
-      if (PlainRow.suits(options, '.') && draft.readsPoints() && text.take(plain)) {
+      if (PlainRow.suits(options, '.') && draft.readsPoints() && text.takeLine(plain)) {
         tokens.countLine();
         filledLines++;
       } else {
@@ -100,7 +105,12 @@ public final class LineInput {
       }
       return;
     }
+    if (measurement.equals("CREATE") && tokens.isBefore(" DATABASE ")) {
+      // InfluxDB's exports begin so.
+      return;
+    }
     choice.beginRow();
+    fieldsInLine = 0;
     String time = !measurement.isEmpty() && readTags() && readFields() ? tokens.name(false) : null;
     boolean whole =
         time != null
@@ -168,6 +178,7 @@ public final class LineInput {
       if (key.isEmpty() || !tokens.skip('=')) {
         return false;
       }
+      fieldsInLine++;
       int won = choice.offer(fields.inside(key));
       if (tokens.skip('"')) {
         set(key, won, tokens.string());
@@ -183,7 +194,7 @@ public final class LineInput {
       Field field = Field.first(mask);
       if (WHOLE.matcher(bare).matches()) {
         set(field, bare.substring(0, bare.length() - 1));
-      } else if ((field == Field.SENSOR ? DIGITS : DECIMAL).matcher(bare).matches()) {
+      } else if ((field.isOfSensor() ? DIGITS : DECIMAL).matcher(bare).matches()) {
         draft.setNumber(field, bare.toCharArray(), 0, bare.length());
       } else if (field.tag() >= 0 && BOOLEAN.matcher(bare).matches()) {
         set(field, Boolean.toString(Character.toLowerCase(bare.charAt(0)) == 't'));
@@ -216,9 +227,10 @@ public final class LineInput {
     if (time.isEmpty()) {
       return "the line has no time. The clock cannot stand in, or a retry would count it twice";
     }
-    int missing = options.neededFields() & ~Field.TIME.bit() & ~choice.seen();
+    int missing = options.missingBeside(choice.seen() | Field.TIME.bit());
     if (missing != 0) {
-      return missing(Field.first(missing));
+      boolean placeless = (missing & (Field.LAT.bit() | Field.LON.bit())) != 0;
+      return missing(Field.first(missing)) + (placeless && fieldsInLine == 1 ? ONE_FIELD : "");
     }
     try {
       draft.setMillis(options.precision.millis(Long.parseLong(time), clockMillis.getAsLong()));

@@ -96,6 +96,12 @@ final class LineTokens {
     return found;
   }
 
+  /** Whether this text comes next, among the bytes at hand. */
+  boolean isBefore(String ascii) {
+    return new String(text.bytes, text.at, ascii.length(), StandardCharsets.ISO_8859_1)
+        .equals(ascii);
+  }
+
   /** Passes one space or more. */
   boolean skipSpaces() throws IOException {
     boolean found = peek() == ' ';

@@ -45,7 +45,7 @@ final class PlainLines implements BooleanSupplier {
     this.tags = tags;
     this.fields = fields;
     precision = options.precision;
-    keyedFields = options.neededFields() & ~Field.TIME.bit();
+    keyedFields = options.neededKeys() & ~Field.TIME.bit();
     keys = new KnownKeys(text);
   }
 

@@ -27,12 +27,16 @@ public final class Batches {
   private long passedOver;
   private long rejectedInAll;
   private long brokenLines;
-  private int foundTags;
 
   /**
-   * Whether a row that is rejected only for its tags is handed on, with {@link Parsed#BAD_TAGS}.
+   * Whether a row that is rejected only for its tags is handed on, with {@link Parsed#BAD_TAGS}. A
+   * row of an unchanged export may have a name that its new dataset does not list, and the seal
+   * needs it in its place.
    */
   public boolean keepsBadTags;
+
+  /** Whether rows are stored before the input's end has been seen, as a pipe's are. */
+  public boolean isLive;
 
   /** That of the first good row, and so of all. */
   public String quantity = Quantity.UNNAMED;
@@ -51,8 +55,6 @@ public final class Batches {
     this.expectedRows = expectedRows;
     this.batchRows = batchRows;
     this.sink = sink;
-    // A header that lacks a named tag is refused.
-    foundTags = format == InputFormat.CSV || format == InputFormat.PARQUET ? Field.TAGS : 0;
     rows = new RowsBuilder(expectedRows);
   }
 
@@ -95,11 +97,7 @@ public final class Batches {
     passedOver += lines;
   }
 
-  /** Takes the mask of some fields whose keys a row has. */
-  void find(int fields) {
-    foundTags |= fields & Field.TAGS;
-  }
-
+  /** It is told how many rows are above each repeated header, before any below it is handed on. */
   public void onHeader(LongConsumer listener) {
     headerListener = listener;
   }
@@ -111,18 +109,29 @@ public final class Batches {
 
   public void handOnIfFull() {
     if (rows.size() >= batchRows) {
-      handedOn += rows.size();
-      sink.accept(current());
-      rows = new RowsBuilder(expectedRows);
-      rejected = 0;
-      passedOver = 0;
-      errors.clear();
+      handOn();
     }
+  }
+
+  /** Hands on the rows that have ended, however few. It may be called amid a row. */
+  public void handOn() {
+    handedOn += rows.size();
+    sink.accept(current());
+    rows = new RowsBuilder(expectedRows);
+    rejected = 0;
+    passedOver = 0;
+    errors.clear();
+  }
+
+  /** Hands on the last rows, which may be none. */
+  public void end() {
+    doubts.end();
+    sink.accept(current());
   }
 
   /** What has not been handed on. */
   public Parsed current() {
     return new Parsed(
-        rows.build(), rejected, List.copyOf(errors), passedOver, foundTags, quantity, hasColumns);
+        rows.build(), rejected, List.copyOf(errors), passedOver, quantity, hasColumns);
   }
 }

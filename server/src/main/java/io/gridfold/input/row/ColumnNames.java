@@ -1,8 +1,10 @@
 package io.gridfold.input.row;
 
 import io.gridfold.input.text.BadInputException;
+import io.gridfold.input.text.Times;
 import io.gridfold.input.text.WhereText;
 import io.gridfold.reading.Tags;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -40,24 +42,36 @@ public final class ColumnNames {
   /** The way to the key that holds a field. */
   record Path(Field field, KeyPath keys) {}
 
-  public static final ColumnNames USUAL = new ColumnNames(Map.of(), Tags.NONE);
+  public static final ColumnNames USUAL = new ColumnNames(Map.of(), 0, Tags.NONE);
+
+  /** Ends the name of a tag's column or key if the input may lack that. */
+  private static final String MAY_LACK = "?";
 
   private final Map<Field, String> given;
   private final Map<String, Match> matches = new HashMap<>();
 
   private final List<Path> paths;
   private final Tags tags;
+  private final int givenFields;
+  private final int optionalTags;
 
-  private ColumnNames(Map<Field, String> given, Tags tags) {
+  private ColumnNames(Map<Field, String> given, int optionalTags, Tags tags) {
     this.tags = tags;
     this.given = given;
-    given.forEach(
-        (field, name) -> matches.merge(fold(name), new Match(0, field.bit(), 0), Match::and));
-    paths =
-        given.entrySet().stream()
-            .filter(name -> name.getValue().contains("."))
-            .map(name -> new Path(name.getKey(), new KeyPath(name.getValue())))
-            .toList();
+    this.optionalTags = optionalTags;
+    givenFields = given.keySet().stream().mapToInt(Field::bit).sum();
+    var dotted = new ArrayList<Path>();
+    given.forEach((field, name) -> {
+      // A column may well be called "Moving?".
+      boolean optional = (optionalTags & field.bit()) != 0;
+      for (String spelling : optional ? List.of(name, name + MAY_LACK) : List.of(name)) {
+        matches.merge(fold(spelling), new Match(0, field.bit(), 0), Match::and);
+        if (spelling.contains(".")) {
+          dotted.add(new Path(field, new KeyPath(spelling)));
+        }
+      }
+    });
+    paths = List.copyOf(dotted);
     List<Field> usual =
         Field.STORED.stream()
             .filter(field -> !isGiven(field))
@@ -80,20 +94,27 @@ public final class ColumnNames {
     var given = new EnumMap<Field, String>(Field.class);
     for (Field field : Field.ALL) {
       if (parameters.get(field.key) instanceof String name
-          && (field.bit() & (Field.TIME_PARTS | Field.HEMISPHERES)) == 0) {
+          && (field.bit() & (Field.PARTS | Field.HEMISPHERES)) == 0) {
         given.put(field, name);
       }
     }
-    parameters.forEach((parameter, name) -> {
-      if (parameter.startsWith(InputOptions.TAG_PREFIX)) {
-        String key = parameter.substring(InputOptions.TAG_PREFIX.length());
-        given.put(Field.ofTag(WhereText.declared(tags, key)), name);
+    int optionalTags = 0;
+    for (var parameter : parameters.entrySet()) {
+      if (parameter.getKey().startsWith(InputOptions.TAG_PREFIX)) {
+        String key = parameter.getKey().substring(InputOptions.TAG_PREFIX.length());
+        Field tag = Field.ofTag(WhereText.declared(tags, key));
+        String name = parameter.getValue();
+        boolean optional = name.length() > 1 && name.endsWith(MAY_LACK);
+        given.put(tag, optional ? name.substring(0, name.length() - 1) : name);
+        optionalTags |= optional ? tag.bit() : 0;
       }
-    });
-    putPair(given, given.getOrDefault(Field.TIME, ""), Field.DATE, Field.CLOCK);
+    }
+    for (Field whole : Field.JOINED) {
+      putParts(given, given.getOrDefault(whole, ""), whole.parts());
+    }
     if (parameters.get("hemispheres") instanceof String pair
         && !pair.equals("none")
-        && !putPair(given, pair, Field.NORTH_SOUTH, Field.EAST_WEST)) {
+        && !putParts(given, pair, Field.HEMISPHERES)) {
       throw new BadInputException(
           "hemispheres must be none, or two names such as ns,ew, not "
               + BadInputException.quote(pair));
@@ -107,18 +128,21 @@ public final class ColumnNames {
         && (given.containsKey(Field.LAT) || given.containsKey(Field.LON))) {
       throw new BadInputException("give position=, or lat= and lon=, not both");
     }
-    return given.isEmpty() && tags.isEmpty() ? USUAL : new ColumnNames(given, tags);
+    return given.isEmpty() && tags.isEmpty() ? USUAL : new ColumnNames(given, optionalTags, tags);
   }
 
-  /** Says whether the text is two names with a comma between them. */
-  private static boolean putPair(Map<Field, String> given, String text, Field first, Field second) {
-    String[] parts = text.split(",", -1);
-    boolean pair = parts.length == 2 && !parts[0].isBlank() && !parts[1].isBlank();
-    if (pair) {
-      given.put(first, parts[0]);
-      given.put(second, parts[1]);
+  /** Says whether the text lists several names, and no more than there are such fields. */
+  private static boolean putParts(Map<Field, String> given, String text, int fields) {
+    List<String> names = List.of(text.split(",", -1));
+    if (names.size() < 2
+        || names.size() > Integer.bitCount(fields)
+        || names.stream().anyMatch(String::isBlank)) {
+      return false;
     }
-    return pair;
+    for (int at = 0, left = fields; at < names.size(); at++, left &= left - 1) {
+      given.put(Field.first(left), names.get(at));
+    }
+    return true;
   }
 
   public boolean isGiven(Field field) {
@@ -127,11 +151,30 @@ public final class ColumnNames {
 
   /** The mask of the fields whose names the options give. */
   public int givenFields() {
-    int fields = 0;
-    for (Field field : given.keySet()) {
-      fields |= field.bit();
-    }
-    return fields;
+    return givenFields;
+  }
+
+  /** The mask of the tags for which the options name a column or key that must be there. */
+  int neededTags() {
+    return givenFields & Field.TAGS & ~optionalTags;
+  }
+
+  /** Adds the sensor and the time to a mask that has all their parts. */
+  int withJoined(int mask) {
+    return (mask & Field.PARTS) == 0
+        ? mask
+        : mask | ifJoined(Field.SENSOR, mask) | ifJoined(Field.TIME, mask);
+  }
+
+  private int ifJoined(Field whole, int mask) {
+    int parts = givenFields & whole.parts();
+    return parts != 0 && (mask & parts) == parts ? whole.bit() : 0;
+  }
+
+  /** Whether the position's name is a place in an array, such as 5, so that rows may be arrays. */
+  public boolean arePlaces() {
+    String name = given.get(isGiven(Field.POSITION) ? Field.POSITION : Field.LAT);
+    return name != null && Times.isDigit(name.charAt(0));
   }
 
   /** The name that is looked for, if the field is given or no tag. */
@@ -183,17 +226,32 @@ public final class ColumnNames {
     return fields & ~Field.TAGS;
   }
 
+  /** Those of some fields that these names stand for, each with its name's text. */
+  Map<Field, String> fieldsAmong(Map<String, String> texts, int fields) {
+    if (texts.isEmpty()) {
+      return Map.of();
+    }
+    var found = new EnumMap<Field, String>(Field.class);
+    texts.forEach((name, text) -> {
+      for (int mask = match(name).fields() & fields; mask != 0; mask &= mask - 1) {
+        found.put(Field.first(mask), text);
+      }
+    });
+    return found;
+  }
+
   /** Says that nothing holds a field. The noun is "column" or "key". */
   public String missing(Field field, String noun) {
     return "no "
         + noun
         + " is named "
         + BadInputException.quote(wanted(field))
-        + (field == Field.TIME && isGiven(Field.DATE) ? ", nor does each part name one" : "")
+        + ((givenFields & field.parts()) != 0 ? ", nor does each part name one" : "")
         + "; name the one that holds it with "
         + parameter(field)
         + "=NAME"
-        + (field == Field.VALUE ? ", or give constant=1 if there is none" : "");
+        + (field == Field.VALUE ? ", or give constant=1 if there is none" : "")
+        + (field.tag() < 0 ? "" : ", or end that name with a question mark if it may be missing");
   }
 
   public String repeated(Field field, String noun) {

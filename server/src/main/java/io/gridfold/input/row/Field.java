@@ -13,9 +13,16 @@ public enum Field {
   LON("lon", "longitude", "lng"),
   VALUE("value"),
   POSITION("position"),
-  /** The first of two columns that {@code time=} names. */
+  /** The first of several columns that {@code time=} names. */
   DATE("time"),
   CLOCK("time"),
+  THIRD_OF_TIME("time"),
+  FOURTH_OF_TIME("time"),
+  FIFTH_OF_TIME("time"),
+  SIXTH_OF_TIME("time"),
+  /** The first of two columns that {@code sensor=} names. */
+  FIRST_OF_SENSOR("sensor"),
+  SECOND_OF_SENSOR("sensor"),
   /** The first of two columns that {@code hemispheres=} names. */
   NORTH_SOUTH("hemispheres"),
   EAST_WEST("hemispheres"),
@@ -27,7 +34,13 @@ public enum Field {
 
   public static final List<Field> ALL = List.of(values());
   static final List<Field> STORED = List.of(SENSOR, TIME, LAT, LON, VALUE);
-  public static final int TIME_PARTS = DATE.bit() | CLOCK.bit();
+  static final int TIME_PARTS = (SIXTH_OF_TIME.bit() << 1) - DATE.bit();
+  static final int SENSOR_PARTS = FIRST_OF_SENSOR.bit() | SECOND_OF_SENSOR.bit();
+  public static final int PARTS = TIME_PARTS | SENSOR_PARTS;
+
+  /** The fields that may be joined from parts. */
+  public static final List<Field> JOINED = List.of(SENSOR, TIME);
+
   static final int HEMISPHERES = NORTH_SOUTH.bit() | EAST_WEST.bit();
   public static final int TAGS =
       FIRST_TAG.bit() | SECOND_TAG.bit() | THIRD_TAG.bit() | FOURTH_TAG.bit();
@@ -44,9 +57,8 @@ public enum Field {
     this.aliases = List.of(aliases);
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  public // indexes small arrays in the parse loop
-  int index() {
+  @SuppressWarnings("EnumOrdinal") // indexes small arrays in the parse loop
+  public int index() {
     return ordinal();
   }
 
@@ -63,9 +75,14 @@ public enum Field {
     return index() - FIRST_TAG.index();
   }
 
-  /** Adds the time to a mask that has both its parts. */
-  public static int withJoinedTime(int mask) {
-    return (mask & TIME_PARTS) == TIME_PARTS ? mask | TIME.bit() : mask;
+  /** The mask of the parts from which it may be joined. */
+  public int parts() {
+    return this == TIME ? TIME_PARTS : this == SENSOR ? SENSOR_PARTS : 0;
+  }
+
+  /** Whether it is the sensor, or a part of that. */
+  public boolean isOfSensor() {
+    return this == SENSOR || (bit() & SENSOR_PARTS) != 0;
   }
 
   /** The first field of a mask that is not empty. */

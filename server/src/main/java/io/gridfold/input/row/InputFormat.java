@@ -13,7 +13,7 @@ public enum InputFormat {
   CSV,
   /** One object on each line. */
   NDJSON,
-  /** One array of objects, or outer objects that each hold one. */
+  /** Objects, one array of them, or outer objects that each hold an array. */
   JSON,
   /** Collections of points, or single ones. */
   GEOJSON,
@@ -33,10 +33,13 @@ public enum InputFormat {
   /** A first cell such as a GUID in braces, which no JSON starts with. */
   private static final Pattern BRACED_CELL = Pattern.compile("\\[?\\{[\\w-]");
 
-  /** Below any comments, a measurement with a tag, and then a field. */
+  /** An object that is printed over several lines. */
+  private static final Pattern INDENTED = Pattern.compile("\\{[ \\t]*+[\\r\\n]\\s*+\"");
+
+  /** Below any comments or an export's command, a measurement with a tag, and then a field. */
   private static final Pattern TAGGED_LINE =
       Pattern.compile(
-          "(?:\u00ef\u00bb\u00bf)?+(?:\\s++|#.*+)*+"
+          "(?:\u00ef\u00bb\u00bf)?+(?:\\s++|#.*+|CREATE DATABASE .*+)*+"
               + "(?:[^\\s,\\\\]++|\\\\.)++,(?:[^\\s,=\\\\]++|\\\\.)++=\\S.* \\S[^\\s=]*+=");
 
   /** The format that a {@code Content-Type} header names, if any. */
@@ -56,6 +59,9 @@ public enum InputFormat {
   public static InputFormat ofContent(byte[] start, InputOptions options) {
     var head =
         new String(start, 0, Math.min(start.length, HEAD_BYTES), StandardCharsets.ISO_8859_1);
+    if (options.skipsPrefixes) {
+      return NDJSON;
+    }
     if (options.skippedLines > 0) {
       head =
           head.replace("\0", "")
@@ -75,11 +81,19 @@ public enum InputFormat {
               && (head.contains("\"Feature") || head.contains("\"coordinates\""))
               && FEATURES.matcher(head).find()
               && !ExportStart.tags(start).contains("type");
-      return feature ? GEOJSON : options.rows == null ? NDJSON : JSON;
+      boolean indented = INDENTED.matcher(head).region(first, head.length()).lookingAt();
+      return feature ? GEOJSON : options.rows == null && !indented ? NDJSON : JSON;
     }
     if (head.startsWith("[", first)) {
       int second = nextVisible(head, first + 1);
-      return head.startsWith("{", second) || head.startsWith("]", second) ? JSON : CSV;
+      if (options.names.arePlaces() && options.columns == null && !head.startsWith("{", second)) {
+        return head.startsWith("[", second) ? JSON : NDJSON;
+      }
+      return head.startsWith("{", second)
+              || head.startsWith("[", second)
+              || head.startsWith("]", second)
+          ? JSON
+          : CSV;
     }
     return options.columns == null
             && head.indexOf('=') >= 0

@@ -2,17 +2,18 @@ package io.gridfold.input.row;
 
 import static io.gridfold.input.text.BadInputException.quote;
 
+import io.gridfold.input.export.ExportStart;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.Decimals;
 import io.gridfold.input.text.InputLimits;
 import io.gridfold.input.text.Precision;
 import io.gridfold.input.text.TagReader;
-import io.gridfold.reading.Tag;
 import io.gridfold.reading.Tags;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** How to read an input: the parameters of a write, checked. Immutable. */
@@ -36,7 +37,12 @@ public final class InputOptions {
           "hemispheres",
           "constant",
           "columns",
+          "cells",
+          "separator",
           "rows",
+          "prefix",
+          "date",
+          "early_times",
           "time_unit",
           "precision",
           "tz",
@@ -45,20 +51,23 @@ public final class InputOptions {
           "quotes",
           "skip",
           "exponents",
+          "nulls",
           ANY_TAG,
           "unknown",
+          "drop_tags",
           "on_error");
 
-  /** The parameters that a format would have to pass over, so that it refuses them. */
+  private static final List<String> ONLY_FOR_CSV = List.of("quotes", "skip", "cells", "separator");
+
+  /** The other parameters that a format would have to pass over, so that it refuses them. */
   private static final Map<InputFormat, List<String>> UNSUITED =
       Map.of(
-          InputFormat.CSV, List.of("rows", "precision"),
-          InputFormat.NDJSON, List.of("precision", "quotes", "skip"),
-          InputFormat.JSON, List.of("precision", "quotes", "skip"),
-          InputFormat.PARQUET, List.of("columns", "rows", "precision", "quotes", "skip"),
+          InputFormat.CSV, List.of("rows", "precision", "prefix"),
+          InputFormat.NDJSON, List.of("precision"),
+          InputFormat.JSON, List.of("precision", "prefix"),
+          InputFormat.PARQUET, List.of("columns", "rows", "precision", "prefix"),
           InputFormat.GEOJSON,
-              List.of(
-                  "lat", "lon", "position", "hemispheres", "rows", "precision", "quotes", "skip"),
+              List.of("lat", "lon", "position", "hemispheres", "rows", "precision", "prefix"),
           InputFormat.LINE,
               List.of(
                   "time",
@@ -67,12 +76,12 @@ public final class InputOptions {
                   "time_unit",
                   "tz",
                   "time_format",
+                  "date",
                   "decimal",
-                  "quotes",
-                  "skip"));
+                  "prefix"));
 
   public static final InputOptions DEFAULTS =
-      new InputOptions(Map.of(), Tags.NONE, false, "", true, false);
+      new InputOptions(Map.of(), Tags.NONE, false, "", true, false, Map.of());
 
   public static final String CONSTANT_AND_VALUE =
       "constant= is for input with no value, and this has one; leave constant= out";
@@ -87,7 +96,28 @@ public final class InputOptions {
   public final Precision precision;
   public final int skippedLines;
 
-  /** False for {@code quotes=none}. */
+  /** What {@code cells=} says, or 0. */
+  public final int cells;
+
+  /** True for {@code separator=blank}. */
+  public final boolean splitsAtBlanks;
+
+  /** True for {@code prefix=skip}. */
+  public final boolean skipsPrefixes;
+
+  /** True for {@code quotes=backslash}. */
+  public final boolean hasEscapes;
+
+  /** Whether a sensor of CSV such as NULL is bad. */
+  public final boolean checksNulls;
+
+  /** Whether a number may give a time before 1980. */
+  public final boolean allowsEarlyTimes;
+
+  /** True for {@code drop_tags=true}. */
+  public final boolean dropsTags;
+
+  /** Whether the text of CSV may be in quotes. */
   public final boolean hasQuotes;
 
   /** True for {@code quotes=rfc4180}. */
@@ -111,7 +141,7 @@ public final class InputOptions {
   /** In line protocol, a field of this name holds the value. */
   public final String dataset;
 
-  /** Off only in tests, which compare what {@link PlainRow} reads with the general way. */
+  /** Whether {@link PlainRow} may read rows. Tests compare that with the general way. */
   final boolean readsPlainRows;
 
   /**
@@ -121,7 +151,14 @@ public final class InputOptions {
 
   private final boolean skipsBadRows;
   private final int neededFields;
+  private final int neededKeys;
   private final Map<String, String> parameters;
+  private final Map<String, String> folders;
+
+  /** What the folders' names say of the fields for which a row has no column or key. */
+  final Map<Field, String> fallbacks;
+
+  final int fallbackFields;
 
   /** Throws {@link BadInputException} for a parameter that is unknown or wrong. */
   public static InputOptions of(Map<String, String> parameters) {
@@ -135,9 +172,47 @@ public final class InputOptions {
 
   private static InputOptions of(
       Map<String, String> parameters, Tags tags, boolean limitsSkipping) {
-    return parameters.isEmpty() && tags.isEmpty()
-        ? DEFAULTS
-        : new InputOptions(parameters, tags, limitsSkipping, "", true, false);
+    if (parameters.isEmpty() && tags.isEmpty()) {
+      return DEFAULTS;
+    }
+    var options = new InputOptions(parameters, tags, limitsSkipping, "", true, false, Map.of());
+    options.requireColumnsRead();
+    return options;
+  }
+
+  /**
+   * Throws {@link BadInputException} for a parameter that is wrong whatever tags the dataset has,
+   * and says whether {@code columns=} has a name that only a tag could have.
+   */
+  public static boolean checkWithoutTags(Map<String, String> parameters) {
+    return !new InputOptions(parameters, Tags.NONE, false, "", true, false, Map.of())
+        .unreadColumns()
+        .isEmpty();
+  }
+
+  /** A name that nothing reads may be a tag's, misspelt or not yet declared. */
+  private void requireColumnsRead() {
+    List<String> unread = unreadColumns();
+    if (columns != null && !unread.isEmpty()) {
+      String blanked =
+          columns.stream()
+              .map(name -> unread.contains(name) ? "" : name)
+              .collect(Collectors.joining(","));
+      throw new BadInputException(
+          "columns= names "
+              + quote(unread.getFirst())
+              + ", which is no field and no declared tag; correct it, or leave its place blank to pass over that column: columns="
+              + BadInputException.printable(blanked, 1000)
+              + (takesFurtherCells ? ",..." : ""));
+    }
+  }
+
+  private List<String> unreadColumns() {
+    return columns == null
+        ? List.of()
+        : columns.stream()
+            .filter(name -> !name.isBlank() && names.matchFirst(name).fields() == 0)
+            .toList();
   }
 
   /** As {@link #of}, for a request to a node, whose cores other clients need too. */
@@ -147,22 +222,26 @@ public final class InputOptions {
 
   /** These options, for input that goes to a dataset. */
   public InputOptions forDataset(String name) {
-    return new InputOptions(parameters, tags(), limitsSkipping, name, readsPlainRows, stored);
+    return new InputOptions(
+        parameters, tags(), limitsSkipping, name, readsPlainRows, stored, folders);
   }
 
   /** These options, for {@code StoredReadings}. */
   public InputOptions forStoredReadings() {
-    return new InputOptions(parameters, tags(), limitsSkipping, dataset, readsPlainRows, true);
+    return new InputOptions(
+        parameters, tags(), limitsSkipping, dataset, readsPlainRows, true, folders);
   }
 
   /** These options, for reading an export's five fields whatever its tags hold. */
   public InputOptions forFieldsOnly(InputFormat format) {
     var others = new HashMap<>(parameters);
     others.keySet().removeIf(name -> name.startsWith(TAG_PREFIX));
+    others.put("drop_tags", "true");
     if (format != InputFormat.GEOJSON) {
       others.putIfAbsent("hemispheres", "none");
     }
-    return new InputOptions(others, Tags.NONE, limitsSkipping, dataset, readsPlainRows, true);
+    return new InputOptions(
+        others, Tags.NONE, limitsSkipping, dataset, readsPlainRows, true, folders);
   }
 
   /** Those of an export's tags that would be stored neither as a tag nor as a field. */
@@ -170,20 +249,25 @@ public final class InputOptions {
     return exportedTags.stream().filter(name -> names.match(name).named() == 0).toList();
   }
 
-  /** The place of the tag that a column with this text would give a value, or else -1. */
-  public int tagFilledBy(String column, String text) {
-    int fields = names.match(column).fields() & Field.TAGS;
-    int tag = fields == 0 ? -1 : Field.first(fields).tag();
-    return tag < 0 || tagReader.choice(tag, text.toCharArray(), 0, text.length()) == Tag.NULL
-        ? -1
-        : tag;
+  /** Throws {@link BadInputException} if one of an export's tags would be lost unasked. */
+  public void requireKept(List<String> exportedTags) {
+    if (!dropsTags && !exportedTags.isEmpty() && !unread(exportedTags).isEmpty()) {
+      throw new BadInputException(
+          ExportStart.undeclared(unread(exportedTags), dataset.isEmpty() ? "NAME" : dataset));
+    }
   }
 
-  /** These options and one more, to see what any good row would then give. */
-  public InputOptions skippingWith(String name, String value) {
+  /** These options, for a file below folders such as {@code class=truck}. A null is empty here. */
+  public InputOptions inFolders(Map<String, String> textByColumn) {
+    return new InputOptions(
+        parameters, tags(), limitsSkipping, dataset, readsPlainRows, stored, textByColumn);
+  }
+
+  /** These options, for input that may have tags which the dataset lacks. */
+  public InputOptions droppingTags() {
     var more = new HashMap<>(parameters);
-    more.putAll(Map.of(name, value, "on_error", "skip"));
-    return new InputOptions(more, tags(), limitsSkipping, dataset, readsPlainRows, stored);
+    more.put("drop_tags", "true");
+    return new InputOptions(more, tags(), limitsSkipping, dataset, readsPlainRows, stored, folders);
   }
 
   /** Whether a column of this name would hold a tag. */
@@ -192,7 +276,7 @@ public final class InputOptions {
   }
 
   public InputOptions withoutPlainRows() {
-    return new InputOptions(parameters, tags(), limitsSkipping, dataset, false, stored);
+    return new InputOptions(parameters, tags(), limitsSkipping, dataset, false, stored, folders);
   }
 
   private InputOptions(
@@ -201,17 +285,29 @@ public final class InputOptions {
       boolean limitsSkipping,
       String dataset,
       boolean plainRows,
-      boolean stored) {
+      boolean stored,
+      Map<String, String> folders) {
+    this.folders = folders;
     this.parameters = Map.copyOf(parameters);
     this.dataset = dataset;
     this.stored = stored;
-    readsPlainRows = plainRows;
+
     this.limitsSkipping = limitsSkipping;
     parameters.forEach(InputOptions::check);
     names = ColumnNames.of(parameters, tags);
     tagReader = new TagReader(tags, parameters.getOrDefault("unknown", ""));
     rows = parameters.get("rows");
-    precision = Precision.of(parameters.get("precision"));
+    allowsEarlyTimes =
+        "allow".equals(choice(parameters, "early_times", "refuse", "allow")) || stored;
+    precision = Precision.of(parameters.get("precision"), allowsEarlyTimes);
+    checksNulls = !"none".equals(choice(parameters, "nulls", "check", "none")) && !stored;
+    dropsTags = "true".equals(choice(parameters, "drop_tags", "true", "false"));
+    fallbacks =
+        names.fieldsAmong(folders, Field.SENSOR.bit() | Field.PARTS | (dropsTags ? 0 : Field.TAGS));
+    fallbackFields = fallbacks.keySet().stream().mapToInt(Field::bit).sum();
+    readsPlainRows = plainRows && fallbacks.isEmpty();
+    splitsAtBlanks = choice(parameters, "separator", "blank") != null;
+    skipsPrefixes = choice(parameters, "prefix", "skip") != null;
     boolean exact = "exact".equals(choice(parameters, "exponents", "check", "exact"));
     checksSensors = !exact && !stored;
     checksHemispheres = !parameters.containsKey("hemispheres");
@@ -221,20 +317,17 @@ public final class InputOptions {
     if (hasPositionOrder && !names.isGiven(Field.POSITION)) {
       throw new BadInputException("position_order= needs position=NAME");
     }
-    times =
-        new TimeReader(
-            parameters.get("time_unit"),
-            parameters.get("tz"),
-            parameters.get("time_format"),
-            exact);
+    times = new TimeReader(parameters, exact, allowsEarlyTimes);
     String listed = parameters.get("columns");
     takesFurtherCells = listed != null && listed.endsWith(",...");
     List<String> all = listed == null ? null : List.of(listed.split(",", -1));
     columns = all != null && takesFurtherCells ? all.subList(0, all.size() - 1) : all;
-    String quotes = choice(parameters, "quotes", "rfc4180", "none");
-    hasQuotes = !"none".equals(quotes);
+    String quotes = choice(parameters, "quotes", "rfc4180", "none", "backslash");
+    hasEscapes = "backslash".equals(quotes);
+    hasQuotes = !"none".equals(quotes) && !hasEscapes;
     trustsQuotes = "rfc4180".equals(quotes);
-    skippedLines = parameters.get("skip") instanceof String count ? skippedLines(count) : 0;
+    skippedLines = count(parameters, "skip", "lines", 0, InputLimits.MAX_TOP_LINES - 1);
+    cells = count(parameters, "cells", "cells", 1, InputLimits.MAX_COLUMNS);
     String constant = parameters.get("constant");
     constantE6 = constant == null ? null : constant(constant);
     if (constant != null && names.isGiven(Field.VALUE)) {
@@ -244,13 +337,14 @@ public final class InputOptions {
     decimalMark = decimal == null ? NumberReader.NO_MARK : decimal.equals("point") ? '.' : ',';
     skipsBadRows = "skip".equals(choice(parameters, "on_error", "fail", "skip"));
     neededFields =
-        Field.SENSOR.bit()
+        (Field.SENSOR.bit() & ~fallbackFields)
             | Field.TIME.bit()
             | (names.isGiven(Field.POSITION)
                 ? Field.POSITION.bit()
                 : Field.LAT.bit() | Field.LON.bit())
             | (names.isGiven(Field.NORTH_SOUTH) ? Field.HEMISPHERES : 0)
             | (constant == null ? Field.VALUE.bit() : 0);
+    neededKeys = neededFields | (names.neededTags() & ~fallbackFields);
   }
 
   public Tags tags() {
@@ -276,6 +370,16 @@ public final class InputOptions {
     return neededFields;
   }
 
+  /** Those, and the tags whose columns or keys must be there, though they may hold nothing. */
+  public int neededKeys() {
+    return neededKeys;
+  }
+
+  /** Those of {@link #neededKeys} that are missing if columns or keys hold only these fields. */
+  public int missingBeside(int held) {
+    return neededKeys & ~names.withJoined(held | fallbackFields);
+  }
+
   boolean suit(InputFormat format) {
     return unsuited(format) == null;
   }
@@ -296,11 +400,10 @@ public final class InputOptions {
   }
 
   private @Nullable String unsuited(InputFormat format) {
-    if (!parameters.isEmpty()) {
-      for (String name : UNSUITED.getOrDefault(format, List.of())) {
-        if (parameters.containsKey(name)) {
-          return name;
-        }
+    for (String name : parameters.keySet()) {
+      if ((format != InputFormat.CSV && ONLY_FOR_CSV.contains(name))
+          || UNSUITED.getOrDefault(format, List.of()).contains(name)) {
+        return name;
       }
     }
     return null;
@@ -317,15 +420,27 @@ public final class InputOptions {
     }
   }
 
-  private static int skippedLines(String text) {
-    if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) >= InputLimits.MAX_TOP_LINES) {
+  /** It is 0 if it is not given. */
+  private static int count(
+      Map<String, String> parameters, String name, String unit, int least, int most) {
+    String text = parameters.get(name);
+    if (text == null) {
+      return 0;
+    }
+    int count = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : -1;
+    if (count < least || count > most) {
       throw new BadInputException(
-          "skip must be a number of lines from 0 to "
-              + (InputLimits.MAX_TOP_LINES - 1)
+          name
+              + " must be a number of "
+              + unit
+              + " from "
+              + least
+              + " to "
+              + most
               + ", not "
               + quote(text));
     }
-    return Integer.parseInt(text);
+    return count;
   }
 
   private static long constant(String text) {
@@ -337,11 +452,11 @@ public final class InputOptions {
   }
 
   private static @Nullable String choice(
-      Map<String, String> parameters, String name, String one, String other) {
+      Map<String, String> parameters, String name, String... choices) {
     String value = parameters.get(name);
-    if (value != null && !value.equals(one) && !value.equals(other)) {
+    if (value != null && !List.of(choices).contains(value)) {
       throw new BadInputException(
-          name + " must be " + one + " or " + other + ", not " + quote(value));
+          name + " must be " + String.join(" or ", choices) + ", not " + quote(value));
     }
     return value;
   }

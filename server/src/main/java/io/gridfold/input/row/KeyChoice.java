@@ -46,8 +46,8 @@ public final class KeyChoice {
     return tied;
   }
 
-  /** Whether the row has each of these fields, in one key, and no other but tags. */
+  /** Whether the row has each of these fields, in one key, and no other but further tags. */
   public boolean hasExactly(int fields) {
-    return (seen & ~Field.TAGS) == fields && tied == 0;
+    return (seen & (fields | ~Field.TAGS)) == fields && tied == 0;
   }
 }

@@ -8,9 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The keys of the latest plain row, in order. Rows mostly repeat them, so that a key is seldom
  * decoded or looked up. One thread uses it.
  */
-@SuppressWarnings("ReferenceEquality")
-public // A parent that is merely equal only costs a look-up.
-final class KnownKeys {
+@SuppressWarnings("ReferenceEquality") // A parent that is merely equal only costs a look-up.
+public final class KnownKeys {
   private static final int MOST_KEYS = 64;
 
   /** The index of an object's member, which has text in its place. */

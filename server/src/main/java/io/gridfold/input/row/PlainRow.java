@@ -2,6 +2,7 @@ package io.gridfold.input.row;
 
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.Decimals;
+import io.gridfold.input.text.NullMarks;
 import io.gridfold.input.text.Precision;
 import io.gridfold.input.text.SensorText;
 import io.gridfold.input.text.TagReader;
@@ -33,6 +34,7 @@ public final class PlainRow {
   private final boolean markIsStated;
   private final boolean hasConstant;
   private final boolean checksHemispheres;
+  private final boolean checksNulls;
   private final int[] choices;
   private final char[] chars = new char[MOST_CHARS];
 
@@ -74,6 +76,7 @@ public final class PlainRow {
     this.batches = batches;
     markIsStated = options.decimalMark != NumberReader.NO_MARK;
     checksHemispheres = options.checksHemispheres && batches.format != InputFormat.GEOJSON;
+    checksNulls = options.checksNulls && batches.format == InputFormat.CSV;
     hasConstant = options.constantE6 != null;
     valueE6 = options.constantE6 == null ? 0 : options.constantE6;
   }
@@ -386,11 +389,12 @@ public final class PlainRow {
 
   private boolean isSureSensor(byte[] name, int from) {
     return sensorLength <= Rows.MAX_SENSOR_BYTES
-        && !(SensorText.mayBeRounded(name, from, sensorLength) && options.checksSensors);
+        && !(SensorText.mayBeRounded(name, from, sensorLength) && options.checksSensors)
+        && !(checksNulls && NullMarks.is(name, from, from + sensorLength));
   }
 
   private boolean setTag(Field field, int from) {
-    batches.find(field.bit());
+
     int tag = field.tag();
     int length = text.at - from;
     choices[tag] =

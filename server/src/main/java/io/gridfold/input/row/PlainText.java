@@ -46,12 +46,22 @@ public final class PlainText {
    * the cursor stays before the row.
    */
   public boolean take(BooleanSupplier reader) throws IOException {
+    return take(reader, false);
+  }
+
+  /** The same for a row that is one line. A live input's last whole one does not wait for more. */
+  public boolean takeLine(BooleanSupplier reader) throws IOException {
+    return take(reader, true);
+  }
+
+  private boolean take(BooleanSupplier reader, boolean isLine) throws IOException {
     while (true) {
       int start = at;
       if (reader.getAsBoolean()) {
         return true;
       }
-      boolean ranOut = at + 1 >= limit;
+
+      boolean ranOut = at + 1 >= limit && !(isLine && start < limit && bytes[limit - 1] == '\n');
       at = start;
       if (!ranOut || !fill()) {
         return false;

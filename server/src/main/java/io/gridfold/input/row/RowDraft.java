@@ -8,7 +8,10 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tag;
 import io.gridfold.reading.Tags;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +28,7 @@ public final class RowDraft {
   private final @Nullable String[] faults = new String[Field.ALL.size()];
   private final int[] choices = new int[Tags.MOST];
   private final boolean hasConstant;
-  private String date = "";
-  private String clock = "";
+  private final @Nullable String[] parts = new String[Field.ALL.size()];
   private int faultyFields;
   private int sensorLength;
   private long timeMillis;
@@ -87,8 +89,15 @@ public final class RowDraft {
         case EAST_WEST -> lonSign = Hemispheres.sign(field, text, from, until);
         case FIRST_TAG, SECOND_TAG, THIRD_TAG, FOURTH_TAG ->
             choices[field.tag()] = options.tagReader.require(field.tag(), text, from, until);
-        case DATE -> date = new String(text, from, until - from);
-        case CLOCK -> clock = new String(text, from, until - from);
+        case DATE,
+            CLOCK,
+            THIRD_OF_TIME,
+            FOURTH_OF_TIME,
+            FIFTH_OF_TIME,
+            SIXTH_OF_TIME,
+            FIRST_OF_SENSOR,
+            SECOND_OF_SENSOR ->
+            parts[field.index()] = new String(text, from, until - from);
       }
       faultyFields &= ~field.bit();
     } catch (BadInputException e) {
@@ -183,11 +192,51 @@ public final class RowDraft {
     timeMillis = millis;
   }
 
-  /** Sets the time from its two parts, which have been set or failed. */
-  public void joinTime() {
-    char[] joined = options.times.join(date, clock).toCharArray();
-    if ((faultyFields & Field.TIME_PARTS) == 0) {
-      setTrimmed(Field.TIME, joined, 0, joined.length);
+  /**
+   * Sets what the row has no column or key for: from its folders' names, or from its parts.
+   *
+   * @param own the mask of the fields that have been set or failed
+   */
+  public void complete(int own) {
+    for (int mask = options.fallbackFields & ~own; mask != 0; mask &= mask - 1) {
+      char[] text = Objects.requireNonNull(options.fallbacks.get(Field.first(mask))).toCharArray();
+      set(Field.first(mask), text, 0, text.length);
+    }
+    int held = own | options.fallbackFields;
+    if ((held & Field.PARTS) == 0) {
+      return;
+    }
+    for (Field whole : Field.JOINED) {
+      if ((held & whole.bit()) != 0) {
+        faultyFields &= ~whole.parts();
+      } else if ((held & whole.parts()) != 0 && (faultyFields & whole.parts()) == 0) {
+        var texts = new ArrayList<String>();
+        for (int mask = held & whole.parts(); mask != 0; mask &= mask - 1) {
+          texts.add(Objects.requireNonNull(parts[Field.first(mask).index()]));
+        }
+        if (whole == Field.TIME) {
+          char[] joined = options.times.join(texts).toCharArray();
+          setTrimmed(whole, joined, 0, joined.length);
+        } else {
+          joinSensor(texts.getFirst(), texts.getLast());
+        }
+      }
+    }
+  }
+
+  private void joinSensor(String first, String second) {
+    char[] joined = (first + '/' + second).toCharArray();
+    setTrimmed(Field.SENSOR, joined, 0, joined.length);
+    for (String part : List.of(first, second)) {
+      byte[] name = part.getBytes(StandardCharsets.UTF_8);
+      sensorMayBeRounded |= options.checksSensors && SensorText.mayBeRounded(name, 0, name.length);
+    }
+    if (first.contains("/")) {
+      fail(
+          Field.SENSOR,
+          "the sensor's first part, "
+              + BadInputException.quote(first)
+              + ", has a slash, so two sensors could be joined alike; name it last in sensor=");
     }
   }
 
@@ -196,15 +245,11 @@ public final class RowDraft {
    * it as a whole.
    */
   public @Nullable String settle(KeyChoice choice) {
-    batches.find(choice.seen());
+
     for (int tied = choice.tied(); tied != 0; tied &= tied - 1) {
       fail(Field.first(tied), options.names.repeated(Field.first(tied), "key"));
     }
-    if ((choice.seen() & Field.TIME.bit()) != 0) {
-      faultyFields &= ~Field.TIME_PARTS;
-    } else if ((choice.seen() & Field.TIME_PARTS) != 0) {
-      joinTime();
-    }
+    complete(choice.seen());
     boolean twoValues = hasConstant && (choice.seen() & Field.VALUE.bit()) != 0;
     return twoValues ? InputOptions.CONSTANT_AND_VALUE : null;
   }

@@ -9,12 +9,15 @@ import io.gridfold.input.text.StoredReadings;
 import io.gridfold.input.text.TimePattern;
 import io.gridfold.input.text.TimeSlots;
 import io.gridfold.input.text.Times;
+import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a row's time as {@code time_unit}, {@code tz} and {@code time_format} say. Immutable. */
+/** Reads a row's time as a write's parameters say. Immutable. */
 public final class TimeReader {
   private static final Map<String, Integer> UNIT_SCALES =
       Map.of("s", 3, "ms", 0, "us", -3, "ns", -6);
@@ -35,17 +38,30 @@ public final class TimeReader {
   private static final Pattern MIDNIGHT = Pattern.compile("[T ]00:00(:00(\\.0+)?)?$");
   private static final Pattern FAR_YEAR = Pattern.compile("[-+]\\d{5,9}-\\d\\d-\\d\\dT");
 
+  private static final Pattern TIME_OF_DAY = Pattern.compile("\\d\\d?:\\d\\d[^-/]*");
+  private static final String ANOTHER_START =
+      "it may count from the start of a minute, a day or a trip; name another column or key with time=NAME";
+
   private final @Nullable Integer unitScale;
   private final @Nullable ZoneId zone;
   private final @Nullable TimePattern pattern;
   private final boolean trustsExponents;
 
-  TimeReader(
-      @Nullable String unit,
-      @Nullable String tz,
-      @Nullable String pattern,
-      boolean trustsExponents) {
+  /** What {@code date=} puts before each time. */
+  private final String day;
+
+  private final boolean allowsEarly;
+
+  TimeReader(Map<String, String> parameters, boolean trustsExponents, boolean allowsEarly) {
     this.trustsExponents = trustsExponents;
+    this.allowsEarly = allowsEarly;
+    String unit = parameters.get("time_unit");
+    String tz = parameters.get("tz");
+    String pattern = parameters.get("time_format");
+    day = parameters.get("date") instanceof String date ? day(date) + " " : "";
+    if (unit != null && !day.isEmpty()) {
+      throw new BadInputException("give time_unit or date, not both");
+    }
     unitScale = unit == null ? null : UNIT_SCALES.get(unit);
     if (unit != null && unitScale == null) {
       throw new BadInputException("time_unit must be s, ms, us or ns, not " + quote(unit));
@@ -54,7 +70,19 @@ public final class TimeReader {
       throw new BadInputException("give time_unit or time_format, not both");
     }
     zone = tz == null ? null : Times.zone(tz);
-    this.pattern = pattern == null ? null : new TimePattern(withPlainSpaces(pattern), zone);
+    this.pattern =
+        pattern == null
+            ? null
+            : new TimePattern(
+                (day.isEmpty() ? "" : "yyyy-MM-dd ") + withPlainSpaces(pattern), zone);
+  }
+
+  private static LocalDate day(String date) {
+    try {
+      return LocalDate.parse(date);
+    } catch (DateTimeException _) {
+      throw new BadInputException("date must be a day such as 2027-01-05, not " + quote(date));
+    }
   }
 
   /** Formatters put no-break and thin spaces into times, and those look like any other. */
@@ -63,7 +91,9 @@ public final class TimeReader {
   }
 
   /** Spreadsheets and data frames keep a date as its midnight. */
-  String join(String date, String clock) {
+  String join(List<String> parts) {
+    String date = parts.getFirst();
+    String clock = String.join(" ", parts.subList(1, parts.size()));
     // The second column may as well be the offset of a whole time.
     return (pattern == null && !clock.isEmpty() && Times.isDigit(clock.charAt(0))
             ? MIDNIGHT.matcher(date).replaceFirst("")
@@ -78,6 +108,14 @@ public final class TimeReader {
 
   /** Epoch milliseconds from 1970 to 24 hours after now, or {@link BadInputException}. */
   long read(char[] text, int from, int until, long nowMillis) {
+    if (day.isEmpty()) {
+      return readWhole(text, from, until, nowMillis);
+    }
+    char[] whole = (day + new String(text, from, until - from)).toCharArray();
+    return readWhole(whole, 0, whole.length, nowMillis);
+  }
+
+  private long readWhole(char[] text, int from, int until, long nowMillis) {
     if (pattern == null && TimeSlots.mayBeInterval(text, from, until, zone)) {
       throw new BadInputException(TimeSlots.fault(new String(text, from, until - from)));
     }
@@ -129,7 +167,13 @@ public final class TimeReader {
       String shown = new String(text, from, until - from);
       String plain = withPlainSpaces(shown);
       if (!plain.equals(shown)) {
-        return read(plain.toCharArray(), 0, plain.length(), nowMillis);
+        return readWhole(plain.toCharArray(), 0, plain.length(), nowMillis);
+      }
+      if (TIME_OF_DAY.matcher(shown).matches()) {
+        throw new BadInputException(
+            "time "
+                + quote(shown)
+                + " has no date; name the date's column too, as in time=day,clock, or give the day of all rows, as in date=2027-01-05");
       }
       if (FAR_YEAR.matcher(shown).lookingAt()) {
         throw new BadInputException(
@@ -156,13 +200,30 @@ public final class TimeReader {
       throw new BadInputException(
           "time "
               + quote(text, from, until)
-              + " is ambiguous, as it is below 1e12; give time_unit=s for seconds or time_unit=ms"
+              + (1000 * millis < Times.EARLY_BELOW_MILLIS
+                  ? " is too small for a time, as " + ANOTHER_START
+                  : " is ambiguous, as it is below 1e12; give time_unit=s if it is "
+                      + Times.format(1000 * millis)
+                      + (millis < Times.EARLY_BELOW_MILLIS
+                          ? ""
+                          : ", or time_unit=ms if it is " + Times.format(millis)))
               + compactHint(new String(text, from, until - from)));
     }
     // Unless it was before 2001, a time with too few digits ends in a zero.
     boolean round = millis % 10 == 0 || millis < Times.AMBIGUOUS_BELOW_MILLIS;
     if (round && !trustsExponents && lacksDigits(text, from, until)) {
       throw new BadInputException("time " + quote(text, from, until) + InputLimits.LOST_DIGITS);
+    }
+    if (millis >= 0 && millis < Times.EARLY_BELOW_MILLIS && !allowsEarly) {
+      throw new BadInputException(
+          "time "
+              + quote(text, from, until)
+              + " would be "
+              + Times.format(millis)
+              + ", so its unit may be wrong, or "
+              + ANOTHER_START
+              + compactHint(new String(text, from, until - from))
+              + InputLimits.ALLOW_EARLY_TIMES);
     }
     return millis;
   }

@@ -5,6 +5,15 @@ public final class InputLimits {
   /** The longest line of CSV, in characters, or of NDJSON or line protocol, in bytes. */
   public static final int MAX_LINE_CHARS = 1 << 20;
 
+  /**
+   * As wide as a spreadsheet. Each cell that is split off takes some 50 bytes, so the rest of a
+   * wider line stays one further cell.
+   */
+  public static final int MAX_COLUMNS = 16_384;
+
+  /** The most text of an array that waits for the rest of its outer object. */
+  public static final int MAX_WAITING_CHARS = 32 << 20;
+
   public static final int MAX_JSON_DEPTH = 64;
 
   /** Jackson keeps up to 6,000 names from one parser to the next, and each parser far more. */
@@ -24,6 +33,8 @@ public final class InputLimits {
   public static final String LOST_DIGITS =
       " may have lost its last digits, as in a spreadsheet; save the column with all of them, or give"
           + " exponents=exact if none is lost";
+
+  public static final String ALLOW_EARLY_TIMES = ". If that date is meant, give early_times=allow";
 
   /** The most lines above a CSV's first row. */
   public static final int MAX_TOP_LINES = 1000;

@@ -6,15 +6,16 @@ import org.jspecify.annotations.Nullable;
  * The unit of line protocol's times.
  *
  * @param leastTime a smaller time is taken to be in another unit
+ * @param leastMillis an earlier time is refused
  */
-public record Precision(long nanos, long leastTime) {
+public record Precision(long nanos, long leastTime, long leastMillis) {
   private static final long NANOS_A_MILLI = 1_000_000;
 
   /** This many nanoseconds are a time in 2001. */
-  private static final Precision UNSTATED = new Precision(1, 1_000_000_000_000_000_000L);
+  private static final Precision UNSTATED = new Precision(1, 1_000_000_000_000_000_000L, 0);
 
   /** Takes the spellings of InfluxDB 1 and 2. */
-  public static Precision of(@Nullable String unit) {
+  public static Precision of(@Nullable String unit, boolean allowsEarly) {
     if (unit == null) {
       return UNSTATED;
     }
@@ -31,7 +32,7 @@ public record Precision(long nanos, long leastTime) {
                   "precision must be ns, us, ms or s, or n, u, m or h, not "
                       + BadInputException.quote(unit));
         };
-    return new Precision(nanos, 0);
+    return new Precision(nanos, 0, allowsEarly ? 0 : Times.EARLY_BELOW_MILLIS);
   }
 
   /** Epoch milliseconds from 1970 to 24 hours after now, or {@link BadInputException}. */
@@ -51,6 +52,15 @@ public record Precision(long nanos, long leastTime) {
     if (millis - nowMillis > Times.DAY_MILLIS) {
       throw new BadInputException(
           "time " + time + " is over 24 hours ahead of the clock; check precision=s|ms|us|ns");
+    }
+    if (millis < leastMillis) {
+      throw new BadInputException(
+          "time "
+              + time
+              + " would be "
+              + Times.format(millis)
+              + "; check precision=s|ms|us|ns"
+              + InputLimits.ALLOW_EARLY_TIMES);
     }
     return millis;
   }

@@ -111,8 +111,9 @@ public final class TagReader {
               + " "
               + BadInputException.quote(text, from, until)
               + (declared.isAngle()
-                  ? " is not an angle from 0 to 360; if it means that there is none, name it with unknown="
-                  : " is not among the names that the dataset has declared for it"));
+                  ? " is not an angle from 0 to 360"
+                  : " is not among the names that the dataset has declared for it")
+              + "; if it means that there is none, name it with unknown=");
     }
     return choice;
   }

@@ -36,6 +36,12 @@ public final class Times {
   /** A smaller number may be seconds, or a date such as 202403010800. This one is in 2001. */
   public static final long AMBIGUOUS_BELOW_MILLIS = 1_000_000_000_000L;
 
+  /**
+   * The start of 1980. A number that gives an earlier time is far likelier to be in another unit,
+   * or to count from the start of a minute, a day or a trip.
+   */
+  public static final long EARLY_BELOW_MILLIS = 315_532_800_000L;
+
   public static final long DAY_MILLIS = 86_400_000;
 
   public static final long NOT_A_TIME = Long.MIN_VALUE;
@@ -169,11 +175,6 @@ public final class Times {
     int years = year + (month > 2 ? 400 : 399);
     int dayOfYear = (153 * (month > 2 ? month - 3 : month + 9) + 2) / 5 + day - 1;
     return 365 * years + years / 4 - years / 100 + years / 400 + dayOfYear - DAYS_TO_1970;
-  }
-
-  /** Whether this text, which is not empty, is a zone that may follow a clock. */
-  public static boolean isZone(char[] text, int from, int until) {
-    return offsetMinutes(text, from, until) != BAD;
   }
 
   private static int offsetMinutes(char[] text, int from, int until) {

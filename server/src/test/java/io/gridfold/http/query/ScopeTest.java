@@ -243,7 +243,9 @@ class ScopeTest {
   @Test
   void aRequestOneUnitOutsideTheAreaIsRefusedWhole() throws IOException {
     for (Call call : CALLS) {
-      assertEquals(403, status(call, "speed", "12.9999999"), call.toString());
+      boolean influx = call.route.endsWith("/write");
+      Call whole = influx ? new Call(call.route, call.query + "&on_error=fail", call.body) : call;
+      assertEquals(influx ? 400 : 403, status(whole, "speed", "12.9999999"), call.toString());
     }
     assertEquals(0, node.service.queries.get() + node.service.pages.get());
     assertEquals(Set.of(), node.service.readings.get("speed"));
@@ -395,6 +397,20 @@ class ScopeTest {
             stream.drain();
           }
         }
+      }
+    }
+  }
+
+  @Test
+  void onInfluxsPathsARowOutsideTheAreaIsDroppedAlone() throws IOException {
+    for (Call call : CALLS) {
+      if (call.route.endsWith("/write")) {
+        assertEquals(422, status(call, "speed", "12.9999999"), call.toString());
+        assertEquals(1, node.service.readings.get("speed").size());
+        Call alone =
+            new Call(call.route, call.query, call.body.substring(call.body.indexOf('\n') + 1));
+        assertEquals(400, status(alone, "speed", "12.9999999"), call.toString());
+        assertEquals(1, node.service.readings.get("speed").size());
       }
     }
   }

@@ -24,44 +24,50 @@ class DroppedTagsTest {
   }
 
   @Test
-  void anOptionThatMisspellsATagsKeyIsRefused() {
-    for (String slip : new String[] {"baering", "Baring", "bearring"}) {
-      json("tag.heading=" + slip, "\"bearing\": 0").refused(400, "tag.heading=bearing,");
+  void aKeyThatAnOptionNamesMustBeThere() {
+    for (String wrong : new String[] {"baering", "course", "gps.bearing"}) {
+      json("tag.heading=" + wrong, "\"bearing\": 0").refused(400, "no key is named");
+      assertEquals(200, json("tag.heading=" + wrong + "?", "\"bearing\": 0").status());
     }
-    json("tag.heading=gsp.bearing", "\"gps\": {\"bearing\": 0}").refused(400, "=gps.bearing");
-    json("tag.lane=Lane%20Nmae", "\"Lane Name\": \"left\"").refused(400, "=Lane Name");
-    json("tag.lane=lane_id", "\"laneId\": \"left\"").refused(400, "tag.lane=laneId");
+    json("tag.heading=gsp.bearing", "\"gps\": {\"bearing\": 0}").refused(400, "question mark");
+    assertEquals(200, json("tag.heading=bearing", "\"bearing\": null").status());
     String line = "m,id=a lat=1,lon=2,speed=3,bearing=4i 1767600000000000000";
-    node.send("POST", "/api/v2/write?bucket=speed&tag.heading=baering", line)
-        .refused(400, "=bearing");
+    String path = "/api/v2/write?bucket=speed&tag.heading=";
+    node.send("POST", path + "course", line).refused(400, "no tag or field is named");
+    assertEquals(204, node.send("POST", path + "course?", line).status());
+    assertEquals(204, node.send("POST", path + "bearing", line).status());
   }
 
   @Test
-  void soIsAListOfColumnsThatMisspellsATag() {
-    write(COLUMNS + "haeding", "text/csv", ROW + "0\n").refused(400, "haeding");
-    write(COLUMNS + "lnae", "text/csv", ROW + "left\n").refused(400, "lnae");
+  void aListOfColumnsNamesOnlyWhatIsRead() {
+    for (String wrong : new String[] {"haeding", "bearing", "accuracy"}) {
+      write(COLUMNS + wrong, "text/csv", ROW + "0\n").refused(400, "that column: " + COLUMNS);
+    }
+    assertEquals(200, write(COLUMNS, "text/csv", ROW + "5\n").status());
+    assertEquals(200, write(COLUMNS + "Heading", "text/csv", ROW + "5\n").status());
+    assertEquals(200, write(COLUMNS + "cog&tag.heading=cog", "text/csv", ROW + "5\n").status());
   }
 
   @Test
-  void aRequestMayLackARareTagBesideOtherKeys() {
-    assertEquals(200, json("tag.heading=gps.cog", "\"gps\": {\"sog\": 5}").status());
-    assertEquals(200, json("tag.heading=gps_dir", "\"gps_wdir\": 5").status());
-    assertEquals(200, json("tag.heading=heading", "\"heating\": 1, \"headingM\": 5").status());
-    assertEquals(200, write(COLUMNS + "heating", "text/csv", ROW + "1\n").status());
-    assertEquals(200, json("tag.heading=bearing", "\"accuracy\": 5").status());
-    assertEquals(200, json("tag.heading=bearing", "\"bearing2\": 5").status());
-    assertEquals(200, json("tag.heading=bearing", "\"wind\": {\"bearing\": 5}").status());
-    assertEquals(200, json("tag.heading=cog", "\"sog\": 5").status());
-    assertEquals(200, json("tag.lane=lane", "\"line\": \"M41\"").status());
-    assertEquals(200, json("tag.lane=lane", "\"line\": \"left\", \"lane\": null").status());
-    assertEquals(200, write(COLUMNS + "line", "text/csv", ROW + "M41\n").status());
-    assertEquals(200, write(COLUMNS + "line,lane", "text/csv", ROW + "left,\n").status());
-    assertEquals(200, write(COLUMNS + "accuracy", "text/csv", ROW + "5\n").status());
+  void aRequestMayLackATagThatNoOptionNames() {
+    assertEquals(200, json("", "\"accuracy\": 5").status());
+  }
+
+  @Test
+  void anExportInJsonNeedsItsTagsDeclared() {
+    String row =
+        "{\"sensor\":\"a\",\"time\":\"2026-01-05T08:00:00.000Z\",\"lat\":1,\"lon\":2,\"value\":3,\"class\":\"car\"}";
+    for (String body :
+        new String[] {row, "[" + row + "]", "[\n  " + row.replace(",", ",\n  ") + "]"}) {
+      write("", "application/json", body).refused(400, "drop_tags=true");
+      assertEquals(200, write("drop_tags=true", "application/json", body).status());
+    }
+    assertEquals(200, write("tag.lane=class&unknown=car", "application/json", row).status());
   }
 
   @Test
   void aShortExportNeedsItsTagsDeclared() {
-    for (int size = 20; size < 40; size++) {
+    for (int size = 1; size < 40; size++) {
       var rows = new RowsBuilder(size);
       for (int n = 0; n < size; n++) {
         rows.add("a", 1_767_600_000_000L + n, n, n, n);
@@ -69,6 +75,7 @@ class DroppedTagsTest {
       var stream = new CsvStream(Tags.parse("class:car"));
       String csv = new String(stream.page(rows.build()), UTF_8) + new String(stream.end(), UTF_8);
       write("", "text/csv", csv).refused(400, "has not declared");
+      assertEquals(200, write("drop_tags=true", "text/csv", csv).status());
     }
   }
 

@@ -40,7 +40,7 @@ class CsvInputTest {
         "time, sensor, lat, lon, value\n" + TIME + ", car-17, 52.5200066, \"13.404954\", +47.5",
         "\"sensor\",\"time\",\"lat\",\"lon\",\"value\"\n\"car-17\","
             + TIME
-            + ",\"52,5200066\",\"13,404954\",\"47,5\",",
+            + ",\"52,5200066\",\"13,404954\",\"47,5\"",
         "timestamp,sensor,time,lat,lon,value\nother," + ROW,
       })
   void filesAsPeopleSaveThemGiveTheCleanResult(String file) {
@@ -106,7 +106,8 @@ class CsvInputTest {
   void anUnquotedDecimalCommaNeverShiftsTheColumns() {
     String split = ROW.replace("47.5", "47,5");
     assertRefused(2, "decimal comma", CSV, HEAD + split);
-    assertRefused(2, "decimal comma", CSV, HEAD.strip() + ",note\n" + split.strip() + ",");
+    assertRefused(
+        2, "decimal comma", CSV, HEAD.strip() + ",note\n" + split.strip() + ",", "drop_tags=true");
     assertRefused(2, "decimal comma", CSV, HEAD.strip() + ",\n" + split.strip() + ",");
     assertRefused(1, "decimal comma", CSV, split, "columns=" + HEAD.strip());
   }

@@ -92,7 +92,7 @@ class JsonInputTest {
       assertRefused(2, fault[0], JSON, "[" + ROW + ",\n\n" + fault[1] + "]");
       assertRefused(3, fault[0], NDJSON, ROW + "\n\n" + fault[1]);
     }
-    assertRefused(0, "array of objects", JSON, ROW);
+    assertRefused(0, "array of objects", JSON, "7");
     assertRefused(2, "not valid JSON", JSON, "[" + ROW, "on_error=skip");
     assertRefused(2, "more follows", JSON, "[" + ROW + "][" + ROW + "]");
     assertRefused(1, "nothing else", NDJSON, ROW + ROW);

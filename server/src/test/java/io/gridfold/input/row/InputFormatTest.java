@@ -19,7 +19,8 @@ class InputFormatTest {
     assertFormat(InputFormat.CSV, "\\,".repeat(500) + "=");
     assertFormat(InputFormat.CSV, "{6B29FC40-CA47},1,2", "columns=sensor,lat,lon");
     assertFormat(InputFormat.CSV, "[{6B29FC40-CA47}],1,2", "columns=sensor,lat,lon");
-    assertFormat(InputFormat.NDJSON, "{\n \"sensor\":", "columns=sensor,lat,lon");
+    assertFormat(InputFormat.JSON, "{\n \"sensor\":", "columns=sensor,lat,lon");
+    assertFormat(InputFormat.NDJSON, "{\"sensor\":", "columns=sensor,lat,lon");
     assertFormat(InputFormat.JSON, "\ufeff [\n{");
     assertFormat(InputFormat.JSON, "{\n\"entity\"", "rows=entity");
     assertFormat(InputFormat.NDJSON, "{\"sensor\":\"Feature\",\"features\":[{}]}");

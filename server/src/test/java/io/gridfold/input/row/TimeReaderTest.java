@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.input.Inputs;
 import io.gridfold.input.text.BadInputException;
 import java.time.Instant;
+import java.util.HashMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -184,7 +185,11 @@ class TimeReaderTest {
   }
 
   private static long read(String text, String unit, String tz, String pattern) {
-    return new TimeReader(unit, tz, pattern, false)
+    var parameters = new HashMap<String, String>();
+    parameters.put("time_unit", unit);
+    parameters.put("tz", tz);
+    parameters.put("time_format", pattern);
+    return new TimeReader(parameters, false, true)
         .read(text.toCharArray(), 0, text.length(), Inputs.NOW);
   }
 }

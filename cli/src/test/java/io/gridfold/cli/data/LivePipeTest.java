@@ -1,0 +1,89 @@
+package io.gridfold.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.reading.Tags;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A slow feed's rows go on while its pipe stays open, and a stop cuts no row short. */
+@Timeout(60)
+class LivePipeTest {
+  private final BlockingQueue<Long> values = new LinkedBlockingQueue<>();
+  private final AtomicBoolean stop = new AtomicBoolean();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          sensor,time,lat,lon,value~ | a,1700000000000,1.5,2,%d~ |
+          Speeds~sensor;time;lat;lon;value^~ | \u00e4;1700000000000;1,5;2;%d^~ |
+          `` | a,1700000000000,1.5,2,%d~ | sensor,time,lat,lon,value
+          `` | {"sensor":"a","time":1700000000000,"lat":1.5,"lon":2,"value":%d}~ |
+          `` | {"sensor":"a","time":1.700000000001e12,"lat":1.5,"lon":2,"value":%d}~ |
+          [~ | {"sensor":"a","time":1700000000000,"lat":1.5,"lon":2,"value":%d},~ |
+          `` | speed,id=a lat=1.5,lon=2,speed=%d 1700000000000000000~ |
+          `` | {"type":"Feature","id":"a","geometry":{"coordinates":[2,1]},"properties":{"time":1700000000000,"value":%d}}~ |
+          """)
+  void eachRowGoesOnBeforeTheNextComes(String top, String row, String columns) throws Exception {
+    var parameters = new HashMap<>(Map.of("on_error", "skip"));
+    parameters.compute("columns", (_, _) -> columns);
+    var options = InputOptions.of(parameters, Tags.NONE).forDataset("speed");
+    var channel = java.nio.channels.Pipe.open();
+    try (var out = channel.sink()) {
+      var reading = read(Channels.newInputStream(channel.source()), options);
+      out.write(bytes(top));
+      for (long value = 1; value <= 2; value++) {
+        out.write(bytes(row.formatted(value)));
+        assertEquals(value * 1_000_000, values.take());
+      }
+      String cut = row.formatted(987);
+      out.write(bytes(row.formatted(3) + cut.substring(0, cut.indexOf("987") + 2)));
+      assertEquals(3_000_000, values.take());
+      stop.set(true);
+      reading.get();
+      assertEquals(List.of(), List.copyOf(values));
+    }
+  }
+
+  private CompletableFuture<Void> read(InputStream in, InputOptions options) {
+    var done = new CompletableFuture<Void>();
+    Thread.ofPlatform()
+        .start(() -> {
+          try (var pipe = new Pipe(in, _ -> stop.get())) {
+            ImportReader.ofPipe(pipe, new ImportReader.Settings(null, options, false, false, false))
+                .read(
+                    _ -> {},
+                    rows -> {
+                      for (int row = 0; row < rows.size(); row++) {
+                        values.add(rows.valueE6()[row]);
+                      }
+                    });
+            done.complete(null);
+          } catch (Exception e) {
+            done.completeExceptionally(e);
+            values.add(-1L);
+          }
+        });
+    return done;
+  }
+
+  private static ByteBuffer bytes(String text) {
+    return ByteBuffer.wrap(text.replace('~', '\n').replace('^', '\r').getBytes(UTF_8));
+  }
+}
