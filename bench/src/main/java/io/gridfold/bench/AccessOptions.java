@@ -18,6 +18,8 @@ import picocli.CommandLine.Option;
 
 /** The options that say how to reach a running cluster. */
 final class AccessOptions {
+  private static final int USUAL_CONNECTIONS = 512;
+
   @Option(
       names = "--url",
       split = ",",
@@ -40,13 +42,23 @@ final class AccessOptions {
   @Option(
       names = "--connections",
       paramLabel = "N",
-      description =
-          "The most connections to a node for writes, and as many for queries (512, or 8192 with query-flood).")
+      description = "The most connections to a node for writes, and as many for queries (512).")
   private @Nullable Integer connections;
 
+  @Option(
+      names = "--query-connections",
+      paramLabel = "N",
+      description = "Another number for queries (8192 with --phases or query-flood).")
+  private @Nullable Integer queryConnections;
+
+  int writeConnections() {
+    return Objects.requireNonNullElse(connections, USUAL_CONNECTIONS);
+  }
+
   /** With few connections, a flood would wait in the generator and never reach the nodes. */
-  int connections(boolean flood) {
-    return Objects.requireNonNullElse(connections, flood ? 8_192 : 512);
+  int queryConnections(boolean flood) {
+    int usual = Objects.requireNonNullElse(connections, flood ? 8_192 : USUAL_CONNECTIONS);
+    return Objects.requireNonNullElse(queryConnections, usual);
   }
 
   Access access(List<URI> nodes, String dataset) throws IOException, GeneralSecurityException {

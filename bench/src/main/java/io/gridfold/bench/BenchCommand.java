@@ -1,5 +1,6 @@
 package io.gridfold.bench;
 
+import io.gridfold.bench.PhaseOptions.Client;
 import io.gridfold.bench.cluster.LocalCluster;
 import io.gridfold.bench.cluster.Monitor;
 import io.gridfold.bench.cluster.Probe;
@@ -16,10 +17,12 @@ import io.gridfold.bench.run.Capacity;
 import io.gridfold.bench.run.Drills;
 import io.gridfold.bench.run.Goal;
 import io.gridfold.bench.run.Meeting;
+import io.gridfold.bench.run.Phase;
 import io.gridfold.bench.run.Plan;
 import io.gridfold.bench.run.Report;
 import io.gridfold.bench.run.Run;
 import io.gridfold.bench.run.ScaleSearch;
+import io.gridfold.bench.run.SelfWarmUp;
 import io.gridfold.bench.run.Step;
 import io.gridfold.bench.run.StepResult;
 import io.gridfold.bench.run.Timeline;
@@ -33,6 +36,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,6 +60,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private WorkloadOptions workload = new WorkloadOptions();
   @Mixin private DrillOptions drill = new DrillOptions();
+  @Mixin private PhaseOptions phased = new PhaseOptions();
   @Mixin private ClusterOptions local = new ClusterOptions();
   @Mixin private AccessOptions remote = new AccessOptions();
 
@@ -116,7 +121,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--timeline",
       converter = DurationConverter.class,
       paramLabel = "TIME",
-      description = "Also print a line this often.")
+      description = "Also print a line this often; with --phases, from the first of those on.")
   Duration timelineEvery = Duration.ZERO;
 
   @Option(
@@ -153,31 +158,55 @@ public final class BenchCommand implements Callable<Integer> {
   /** Runs the benchmark that the options describe, and writes its progress to {@code log}. */
   public Report measure(PrintWriter log) throws Exception {
     boolean ownCluster = remote.urls.isEmpty();
-    drill.check(ownCluster, search, searchFeed);
-    if ((search || searchFeed || !scales.isEmpty()) && !workload.hasSteps()) {
+    drill.check(phased.phases, ownCluster, search, searchFeed);
+    var _ = Phase.victims(phased.phases, local.nodes);
+    if ((search || searchFeed || !scales.isEmpty()) && !workload.hasSteps(false)) {
       throw new IllegalArgumentException("a search needs a --duration above 0");
     }
     checkRetention();
+    checkClients(ownCluster);
+    Duration selfWarmUp = phased.selfWarmUp(workload.warmUp);
+    if (selfWarmUp.isPositive()) {
+      SelfWarmUp.run(workload.plan(1, Clock.millis()), workload.patience(), selfWarmUp);
+    }
+    Client first = phased.clients.getFirst();
     if (scales.isEmpty()) {
-      return measureOnce(ownCluster, log);
+      Report report = measureOnce(ownCluster, first, log);
+      for (Client other : phased.clients.subList(1, phased.clients.size())) {
+        log.println("the same with a " + other + " client");
+        report = report.and(measureOnce(ownCluster, other, log), other.toString());
+      }
+      return report;
     }
     if (!ownCluster
         || !local.canStartSeveral()
         || search
         || searchFeed
         || workload.hasRates()
-        || !drill.drills.isEmpty()) {
+        || !drill.drills.isEmpty()
+        || !phased.phases.isEmpty()
+        || phased.clients.size() > 1) {
       throw new IllegalArgumentException(
-          "--search-scale takes no --url, --dir, --queries, --feed, --drill or other search, and --load-cores only with --cores");
+          "--search-scale takes no --url, --dir, --queries, --feed, --drill, --phases, second client or other search, and --load-cores only with --cores");
     }
     scales.forEach(FleetOptions::cars);
     return ScaleSearch.run(
         scales,
         scale -> {
           workload.scale = scale;
-          return measureOnce(true, log);
+          return measureOnce(true, first, log);
         },
         log);
+  }
+
+  private void checkClients(boolean ownCluster) {
+    if (javaClient && phased.clients.contains(Client.SHEDDING)) {
+      throw new IllegalArgumentException("--java-client always queues");
+    }
+    if (phased.clients.size() > 1 && !(ownCluster && local.canStartSeveral())) {
+      throw new IllegalArgumentException(
+          "each of several --clients needs a new cluster, so give no --url or --dir, and --load-cores only with --cores");
+    }
   }
 
   /** The oracle knows no horizon, so nothing that it checks may come near one. */
@@ -190,7 +219,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Report measureOnce(boolean ownCluster, PrintWriter log) throws Exception {
+  private Report measureOnce(boolean ownCluster, Client client, PrintWriter log) throws Exception {
     try (Meeting meeting = meeting(ownCluster);
         LocalCluster cluster =
             ownCluster
@@ -200,15 +229,19 @@ public final class BenchCommand implements Callable<Integer> {
                     log)
                 : null) {
       if (cluster == null) {
-        return measureAt(remote.urls, meeting, null, log);
+        return measureAt(remote.urls, client, meeting, null, log);
       }
       List<URI> urls = cluster.awaitNodes();
-      return cluster.watch(() -> measureAt(urls, meeting, cluster, log));
+      return cluster.watch(() -> measureAt(urls, client, meeting, cluster, log));
     }
   }
 
   private Report measureAt(
-      List<URI> urls, Meeting meeting, @Nullable LocalCluster cluster, PrintWriter log)
+      List<URI> urls,
+      Client client,
+      Meeting meeting,
+      @Nullable LocalCluster cluster,
+      PrintWriter log)
       throws Exception {
     if (local.loadCores != null) {
       Processes.pinSelf(local.loadCores);
@@ -221,11 +254,13 @@ public final class BenchCommand implements Callable<Integer> {
     }
     Plan plan = workload.plan(urls.size(), meeting.agree(Clock.millis()));
     log.printf("seed %d, dataset %s%n%s%n", plan.world().seed(), dataset, plan.workload());
-    int connections = remote.connections(drill.floodsQueries());
+    int connections = remote.queryConnections(drill.floodsQueries() || !phased.phases.isEmpty());
     try (var target =
             javaClient
                 ? new ClientTarget(remote.client(urls), access, connections)
-                : new HttpTarget(access, connections).goingHome(!inTurn);
+                : new HttpTarget(
+                        access, remote.writeConnections(), connections, client == Client.SHEDDING)
+                    .goingHome(!inTurn);
         var api = new Api(access)) {
       var traffic = new Traffic(target, workload.patience());
       List<URI> absent = api.notListening();
@@ -267,7 +302,9 @@ public final class BenchCommand implements Callable<Integer> {
     Monitor monitor = meeting.leads() ? new Probe(api, traffic.balancer(), cluster) : Monitor.NONE;
     var run = new Run(plan, traffic, monitor, meeting, log);
     Run.Preload preload = run.preload();
-    var timeline = new Timeline(traffic, monitor, timelineEvery, log);
+    Function<Duration, Timeline> timing =
+        every -> new Timeline(traffic, monitor, every, moment -> log.println(moment.line()));
+    Timeline timeline = timing.apply(phased.phases.isEmpty() ? timelineEvery : Duration.ZERO);
     if (workload.warmUp.isPositive()) {
       run.warmUp(workload.warmUp(plan));
     }
@@ -282,7 +319,7 @@ public final class BenchCommand implements Callable<Integer> {
     var steps = new ArrayList<>(capacity.steps());
     if (!scales.isEmpty()) {
       steps.add(run.attempt(rates.getFirst(), workload.stepLength(), Goal.HELD));
-    } else if (!search && !searchFeed && workload.hasSteps()) {
+    } else if (!search && !searchFeed && workload.hasSteps(!phased.phases.isEmpty())) {
       for (Step step : rates) {
         steps.add(run.step(step));
       }
@@ -290,9 +327,12 @@ public final class BenchCommand implements Callable<Integer> {
     var drills = new Drills(run, api, cluster, drill.settings(capacity.found()), rates.getFirst());
     var drilled = new ArrayList<StepResult>();
     for (Drills.Drill each : drill.drills) {
-      for (Step step : drills.steps(each)) {
-        drilled.add(run.step(step));
-      }
+      drilled.addAll(drills.play(each));
+    }
+    List<StepResult> phases = List.of();
+    if (!phased.phases.isEmpty()) {
+      timeline = timing.apply(timelineEvery);
+      phases = drills.play(phased.phases);
     }
     List<Timeline.Moment> moments = timeline.stop();
     run.stopFeed();
@@ -312,6 +352,7 @@ public final class BenchCommand implements Callable<Integer> {
         preload,
         steps,
         drilled,
+        phases,
         moments,
         verdict,
         Clock.secondsSince(checkNanos),

@@ -22,7 +22,7 @@ public final class ClusterOptions {
   private @Nullable Path launcher;
 
   @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start (3).")
-  private int nodes = 3;
+  int nodes = 3;
 
   @Option(names = "--port", paramLabel = "PORT", description = "The first node's HTTP port (8400).")
   public int port = 8400;

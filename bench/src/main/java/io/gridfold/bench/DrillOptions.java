@@ -1,6 +1,8 @@
 package io.gridfold.bench;
 
+import io.gridfold.bench.run.Comeback;
 import io.gridfold.bench.run.Drills;
+import io.gridfold.bench.run.Phase;
 import io.gridfold.bench.run.Plan;
 import io.gridfold.bench.run.Storm;
 import java.time.Duration;
@@ -12,6 +14,10 @@ import picocli.CommandLine.Option;
 
 /** The options for what happens after the steady steps. */
 final class DrillOptions {
+  private static final String NO_URL = " cannot take --url";
+  private static final String NEEDS_CAPACITY = " needs --capacity or --search";
+  private static final String NEEDS_LIMIT = " needs --feed-limit or --search-feed";
+
   @Option(
       names = "--drill",
       split = ",",
@@ -39,6 +45,12 @@ final class DrillOptions {
       paramLabel = "TIME",
       description = "How long the load is still timed once that node is up again (2s).")
   Duration backTime = Duration.ofSeconds(2);
+
+  @Option(
+      names = "--back-at",
+      paramLabel = "STAGE",
+      description = "That node gets requests again once it listens, answers or is ready (ready).")
+  Comeback.Stage backAt = Comeback.Stage.READY;
 
   @Option(
       names = "--gone-time",
@@ -85,14 +97,15 @@ final class DrillOptions {
   @Option(
       names = "--capacity",
       paramLabel = "RATE",
-      description = "The highest query rate that holds, for query-flood (what --search finds).")
+      description =
+          "The highest query rate that holds, for query-flood and phases (what --search finds).")
   private double capacity;
 
   @Option(
       names = "--feed-limit",
       paramLabel = "RATE",
       description =
-          "The highest reading rate that holds, for feed-flood (what --search-feed finds).")
+          "The highest reading rate that holds, for feed-flood and phases (what --search-feed finds).")
   private double feedLimit;
 
   @Option(
@@ -114,19 +127,29 @@ final class DrillOptions {
       description = "The time between a stream's events (5s).")
   Duration watchStep = Duration.ofSeconds(5);
 
-  /** Refuses drills that could not run, before any time is spent. */
-  void check(boolean ownCluster, boolean searchesQueries, boolean searchesFeed) {
+  /** Refuses drills and phases that could not run, before any time is spent. */
+  void check(
+      List<Phase> phases, boolean ownCluster, boolean searchesQueries, boolean searchesFeed) {
+    boolean knowsCapacity = capacity > 0 || searchesQueries;
+    boolean knowsLimit = feedLimit > 0 || searchesFeed;
     for (Drills.Drill drill : drills) {
-      if (drill.needsLocalCluster() && !ownCluster) {
-        throw new IllegalArgumentException("the " + drill + " drill cannot take --url");
-      }
+      String name = "the " + drill + " drill";
+      require(ownCluster || !drill.needsLocalCluster(), name + NO_URL);
+      require(knowsCapacity || drill != Drills.Drill.QUERY_FLOOD, name + NEEDS_CAPACITY);
+      require(knowsLimit || drill != Drills.Drill.FEED_FLOOD, name + NEEDS_LIMIT);
     }
-    if (floodsQueries() && !(capacity > 0) && !searchesQueries) {
-      throw new IllegalArgumentException("the query-flood drill needs --capacity or --search");
+    for (Phase phase : phases) {
+      String name = "the phase " + phase.name();
+      boolean inPercent = phase.queries() instanceof Phase.Ramp ramp && ramp.isPercent();
+      require(ownCluster || !phase.event().strikesNodes(), name + NO_URL);
+      require(knowsCapacity || !inPercent, name + NEEDS_CAPACITY);
+      require(knowsLimit || !phase.feed().isPercent(), name + NEEDS_LIMIT);
     }
-    if (drills.contains(Drills.Drill.FEED_FLOOD) && !(feedLimit > 0) && !searchesFeed) {
-      throw new IllegalArgumentException(
-          "the feed-flood drill needs --feed-limit or --search-feed");
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
     }
   }
 
@@ -148,6 +171,7 @@ final class DrillOptions {
         time,
         downTime,
         backTime,
+        backAt,
         goneTime,
         outage,
         recoveryTime,

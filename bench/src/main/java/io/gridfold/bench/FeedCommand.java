@@ -83,7 +83,7 @@ public final class FeedCommand implements Callable<Integer> {
     }
     long originMillis = Clock.millis() - preload.toMillis();
     var fleet = new Fleet(0, FleetOptions.cars(scale), Plan.PERIOD_MILLIS, originMillis);
-    try (var target = new HttpTarget(remote.access(urls, dataset), remote.connections(false))) {
+    try (var target = new HttpTarget(remote.access(urls, dataset), remote.writeConnections())) {
       var traffic = new Traffic(target, new Traffic.Patience(TIMEOUT, TIMEOUT, Optional.empty()));
       var feed = new Feed(traffic, world, List.of(fleet), cars.feed(urls.size(), false));
       if (!quiet) {

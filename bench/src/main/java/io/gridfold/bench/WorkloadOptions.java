@@ -88,7 +88,7 @@ public final class WorkloadOptions {
       converter = DurationConverter.class,
       paramLabel = "TIME",
       description =
-          "The timed length of each step (1m; 15s in --search, 30s in --search-feed); 0 leaves only the drills.")
+          "The timed length of each step (1m; 15s in --search, 30s in --search-feed, 0 with --phases); 0 leaves only the drills.")
   private @Nullable Duration duration;
 
   @Option(
@@ -149,8 +149,9 @@ public final class WorkloadOptions {
     return stepLength(STEP);
   }
 
-  boolean hasSteps() {
-    return stepLength().isPositive();
+  /** Phases take the steps' place, unless those are given a length. */
+  boolean hasSteps(boolean hasPhases) {
+    return stepLength(hasPhases ? Duration.ZERO : STEP).isPositive();
   }
 
   /** Whether any rate is given apart from the scale. */

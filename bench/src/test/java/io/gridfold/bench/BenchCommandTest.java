@@ -193,6 +193,65 @@ class BenchCommandTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"NONE, 0", "LOSES_REPLIES, 0", "DROPS_ROWS, 1"})
+  void phasesHaveTheirOwnRatesAndTheirAnswersAreChecked(Flaw flaw, int exitCode)
+      throws IOException {
+    try (var store = new ListStore(flaw)) {
+      Report report =
+          bench(
+              store,
+              " --phases 500ms:0,1s:20-100:boxes,1s:200%:1-5,500ms:50:300% --capacity 60 --feed-limit 100"
+                  + " --timeline 500ms --self-warm-up 100ms --mix 0,0,1,1",
+              exitCode);
+      assertEquals(
+          List.of(
+              "500ms:0 0 80",
+              "1s:20-100:boxes 60 80",
+              "1s:200%:1-5 120 240",
+              "500ms:50:300% 50 300"),
+          report.phases().stream()
+              .map(one -> "%s %.0f %.0f".formatted(one.name(), one.queryRate(), one.feedRate()))
+              .toList());
+      assertTrue(exitCode == 1 || report.verdict().exact() > 0, report.summary());
+      assertTrue(report.timeline().size() >= 6, report.summary());
+      assertTrue(report.summary().contains("of capacity is good"), report.summary());
+      long sensors = store.lines().stream().map(line -> line.substring(0, 17)).distinct().count();
+      assertTrue(sensors > 400, "more cars than the fleet's: " + sensors);
+    }
+  }
+
+  @Test
+  void aPhaseSaysHowLongRefusalsTook() throws IOException {
+    try (var store = new ListStore(Flaw.REFUSES_QUERIES)) {
+      String summary = bench(store, " --phases 1s --self-warm-up 0", 0).summary();
+      assertTrue(
+          summary.matches(
+              "(?s).*\\n1s: good 0/s \\(0%\\) .*, 429 x\\d+ in [\\d.]+/[\\d.]+;.* NOT held.*"),
+          summary);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10, is no duration",
+    "10s:fast, is none of [burst",
+    "10s:5:6:7, is no phase like",
+    "0:100, needs a length",
+    "10s:100:0.5, less than the usual feed",
+    "10s:burst-1, takes no node",
+    "10s:200%, needs --capacity",
+    "10s:100:200%, needs --feed-limit",
+    "10s:kill, cannot take --url"
+  })
+  void aPhaseThatCannotBePlayedIsRefusedAtOnce(String phase, String cause) throws IOException {
+    try (var store = new ListStore(Flaw.NONE)) {
+      Outcome refused = run(new BenchCommand(), store, SMALL + " --phases " + phase);
+      assertTrue(refused.output().contains(cause), refused.output());
+      assertEquals(0, store.lines().size());
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"NONE, 0, 0", "PUTS_OFF_LATE_WRITES, 5, 0", "REFUSES_LATE_WRITES, 0, 5"})
   void aStormIsStoredWholeAndItsRefusalsAreNotLiveOnes(Flaw flaw, int putOff, int failed)
       throws IOException {

@@ -183,6 +183,7 @@ public final class PeersCommand implements Callable<Integer> {
         steps,
         List.of(),
         List.of(),
+        List.of(),
         verdict,
         checkSeconds,
         Map.of());

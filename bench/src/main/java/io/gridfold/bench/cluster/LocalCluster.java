@@ -170,6 +170,25 @@ public final class LocalCluster implements AutoCloseable {
     processes.restarted(node, spawn(command.toList(), false, processes.log(node)));
   }
 
+  /** Has the kernel forget the files of the nodes, which must all be down. It needs no root. */
+  public void dropPageCache() throws IOException, InterruptedException {
+    Processes.run(
+        "find",
+        dir.toString(),
+        "-type",
+        "f",
+        "-size",
+        "+0",
+        "-exec",
+        "dd",
+        "of={}",
+        "oflag=nocache",
+        "conv=notrunc,nocreat,fdatasync",
+        "count=0",
+        "status=none",
+        ";");
+  }
+
   public ShrinkingDisk lastDisk() {
     return Objects.requireNonNull(lastDisk);
   }

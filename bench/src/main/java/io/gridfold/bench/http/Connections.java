@@ -56,13 +56,31 @@ final class Connections {
 
   record Response(int status, byte[] body, @Nullable String homes, int retryAfterSeconds) {}
 
+  /** A request found every connection busy, and was not to wait. */
+  static final class ShedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    ShedException() {
+      super("no connection was free");
+    }
+
+    /** A flood sheds thousands a second. */
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
+  }
+
   private final Access access;
   private final URI url;
   private final int port;
   private final EventLoop loop;
   private final FixedChannelPool pool;
+  private final int mostAsked;
 
-  Connections(Access access, URI url, EventLoop loop, int most) {
+  /** A request that finds the {@code most} all busy waits, or fails at once if it {@code sheds}. */
+  Connections(Access access, URI url, EventLoop loop, int most, boolean sheds) {
+    this.mostAsked = sheds ? most : Integer.MAX_VALUE;
     this.access = access;
     this.url = url;
     this.port = url.getPort() >= 0 ? url.getPort() : secure() ? 443 : 80;
@@ -118,10 +136,19 @@ final class Connections {
    * since it says when to try another node; a query's includes the wait.
    */
   CompletableFuture<Response> send(
-      Kind kind, String path, Supplier<ByteBuf> body, Duration timeout, Runnable taken) {
+      Kind kind,
+      String path,
+      Supplier<ByteBuf> body,
+      Duration timeout,
+      Runnable taken,
+      Runnable sent) {
     var response = new CompletableFuture<Response>();
     loop.execute(() -> {
       taken.run();
+      if (pool.acquiredChannelCount() >= mostAsked) {
+        response.completeExceptionally(new ShedException());
+        return;
+      }
       boolean write = kind == Kind.WRITE;
       if (!write) {
         expire(response, timeout);
@@ -137,6 +164,7 @@ final class Connections {
               if (write) {
                 expire(response, timeout);
               }
+              sent.run();
               exchange(acquired.getNow(), request(kind, path, body.get()), response);
             }
           });

@@ -40,7 +40,7 @@ public final class HttpTarget implements Target {
 
   /** The event loops for one kind of request, and their connections to each node. */
   private record Lanes(EventLoopGroup group, List<List<Connections>> byNode) {
-    static Lanes open(String name, Access access, int connectionsPerNode) {
+    static Lanes open(String name, Access access, int connectionsPerNode, boolean sheds) {
       int loops = Math.min(Runtime.getRuntime().availableProcessors(), MOST_LOOPS);
       var group =
           new MultiThreadIoEventLoopGroup(
@@ -50,13 +50,13 @@ public final class HttpTarget implements Target {
       return new Lanes(
           group,
           access.urls().stream()
-              .map(url -> lanes(access, url, group, loopsPerNode, most))
+              .map(url -> lanes(access, url, group, loopsPerNode, most, sheds))
               .toList());
     }
 
     private static List<Connections> lanes(
-        Access access, URI url, EventLoopGroup group, int loops, int most) {
-      return Stream.generate(() -> new Connections(access, url, group.next(), most))
+        Access access, URI url, EventLoopGroup group, int loops, int most, boolean sheds) {
+      return Stream.generate(() -> new Connections(access, url, group.next(), most, sheds))
           .limit(loops)
           .toList();
     }
@@ -81,10 +81,14 @@ public final class HttpTarget implements Target {
    * process may not open so many files. A request that finds them all busy waits, on its own time.
    */
   public HttpTarget(Access access, int connectionsPerNode) {
+    this(access, connectionsPerNode, connectionsPerNode, false);
+  }
+
+  /** If it {@code sheds}, a query that finds its connections busy does not wait, but fails. */
+  public HttpTarget(Access access, int forWrites, int forQueries, boolean sheds) {
     this.access = access;
-    int most = withinLimit(connectionsPerNode, access.urls().size());
-    this.writes = Lanes.open("writes", access, most);
-    this.queries = Lanes.open("queries", access, most);
+    this.writes = Lanes.open("writes", access, withinLimit(forWrites, nodes()), false);
+    this.queries = Lanes.open("queries", access, withinLimit(forQueries, nodes()), sheds);
   }
 
   static int withinLimit(int connectionsPerNode, int nodes) {
@@ -111,7 +115,8 @@ public final class HttpTarget implements Target {
             access.path(batch.fleet().dataset(), "readings"),
             () -> csv(batch),
             timeout,
-            taken)
+            taken,
+            () -> {})
         .thenApply(response -> acknowledgement(response, batch))
         .exceptionally(HttpTarget::silent);
   }
@@ -144,6 +149,12 @@ public final class HttpTarget implements Target {
 
   @Override
   public CompletableFuture<Reply> query(int node, Query query, Duration timeout, Runnable taken) {
+    return query(node, query, timeout, taken, () -> {});
+  }
+
+  @Override
+  public CompletableFuture<Reply> query(
+      int node, Query query, Duration timeout, Runnable taken, Runnable sent) {
     homes.count(node, 1);
     return queries
         .to(node)
@@ -152,7 +163,8 @@ public final class HttpTarget implements Target {
             access.path(query.dataset(), endpoint(query)),
             () -> Unpooled.wrappedBuffer(query.body().getBytes(UTF_8)),
             timeout,
-            taken)
+            taken,
+            sent)
         .whenComplete((response, _) -> {
           homes.count(node, -1);
           if (response != null && response.homes() instanceof String header) {
@@ -172,6 +184,7 @@ public final class HttpTarget implements Target {
             access.path(view.endpoint()),
             () -> Unpooled.EMPTY_BUFFER,
             timeout,
+            () -> {},
             () -> {})
         .thenApply(response ->
             response.status() != 200
@@ -238,7 +251,9 @@ public final class HttpTarget implements Target {
   }
 
   private static Reply silent(Throwable failure) {
-    return new Reply.Failed(Reply.Failed.SILENT, String.valueOf(failure.getMessage()));
+    boolean shed = failure.getCause() instanceof Connections.ShedException;
+    return new Reply.Failed(
+        shed ? Reply.Failed.SHED : Reply.Failed.SILENT, String.valueOf(failure.getMessage()));
   }
 
   @Override

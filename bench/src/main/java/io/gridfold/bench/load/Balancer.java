@@ -2,6 +2,7 @@ package io.gridfold.bench.load;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
 
 /**
  * Takes the nodes in turn, as a load balancer would: it passes over one that has just been silent,
@@ -11,6 +12,7 @@ public final class Balancer {
   private static final long SHUN_NANOS = 1_000_000_000;
 
   private final AtomicLong turn = new AtomicLong();
+  private final AtomicLong lastResortTurn = new AtomicLong();
   private final AtomicLongArray shunnedUntilNanos;
   private final AtomicLongArray awayUntilNanos;
   private volatile boolean takesSilentNodesAway;
@@ -20,22 +22,22 @@ public final class Balancer {
     awayUntilNanos = new AtomicLongArray(nodes);
   }
 
+  /** If every node has just been silent, as in an overload, they still share the load. */
   public int pick() {
-    long now = Clock.nanos();
     int nodes = awayUntilNanos.length();
-    int fallback = 0;
-    long first = turn.getAndIncrement();
+    int next = next(turn, this::isUsable, nodes);
+    return next >= 0 ? next : Math.max(0, next(lastResortTurn, node -> !isAway(node), nodes));
+  }
+
+  /** Other threads take turns too, so a second lap makes sure that no node was left out. */
+  private static int next(AtomicLong turns, IntPredicate fits, int nodes) {
     for (int tries = 0; tries < 2 * nodes; tries++) {
-      long position = tries == 0 ? first : tries < nodes ? turn.getAndIncrement() : first + tries;
-      int node = (int) (position % nodes);
-      if (awayUntilNanos.get(node) <= now) {
-        if (shunnedUntilNanos.get(node) <= now) {
-          return node;
-        }
-        fallback = node;
+      int node = (int) ((tries < nodes ? turns.getAndIncrement() : tries) % nodes);
+      if (fits.test(node)) {
+        return node;
       }
     }
-    return fallback;
+    return -1;
   }
 
   boolean isUsable(int node) {

@@ -5,10 +5,11 @@ import io.gridfold.bench.workload.Query;
 import io.gridfold.bench.workload.QueryMix;
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -34,21 +35,45 @@ public final class Queries {
             .toList();
   }
 
-  /** Sends the mix with Poisson arrivals, until the thread is interrupted. */
-  public void run(QueryMix mix, double perSecond) throws InterruptedException {
-    run(mix, query -> query, perSecond);
+  /** A rate that changes evenly from one time to another. */
+  public record Pace(long fromNanos, long toNanos, double fromPerSecond, double toPerSecond) {
+    /** From now on, for ever. */
+    public static Pace steady(double perSecond) {
+      return new Pace(Clock.nanos(), Long.MAX_VALUE, perSecond, perSecond);
+    }
+
+    double at(long nanos) {
+      double share = (double) (nanos - fromNanos) / (double) (toNanos - fromNanos);
+      return fromPerSecond + (toPerSecond - fromPerSecond) * share;
+    }
   }
 
-  /** The same, with a change to each query. */
-  public void run(QueryMix mix, UnaryOperator<Query> change, double perSecond)
+  /** Sends the mix with Poisson arrivals, until the thread is interrupted. */
+  public void run(QueryMix mix, double perSecond) throws InterruptedException {
+    run(mix, query -> query, Pace.steady(perSecond), new SplittableRandom());
+  }
+
+  /**
+   * The same, with a change to each query, until the pace ends. Arrivals are drawn at its highest
+   * rate, and then thinned to that of their moment.
+   */
+  public void run(QueryMix mix, UnaryOperator<Query> change, Pace pace, RandomGenerator random)
       throws InterruptedException {
-    var random = ThreadLocalRandom.current();
-    long dueNanos = Clock.nanos();
-    while (perSecond > 0) {
-      dueNanos += (long) (random.nextExponential() * 1e9 / perSecond);
-      Query query = change.apply(mix.next(dueNanos / 1_000_000, random));
-      Clock.sleepUntil(dueNanos);
-      var _ = send(query, dueNanos, traffic.tallies());
+    double most = Math.max(pace.fromPerSecond(), pace.toPerSecond());
+    if (most <= 0) {
+      return;
+    }
+    for (long dueNanos = pace.fromNanos(); ; ) {
+      double gapNanos = random.nextExponential() * 1e9 / most;
+      if (gapNanos >= (double) (pace.toNanos() - dueNanos)) {
+        return;
+      }
+      dueNanos += (long) gapNanos;
+      if (random.nextDouble(most) < pace.at(dueNanos)) {
+        Query query = change.apply(mix.next(dueNanos / 1_000_000, random));
+        Clock.sleepUntil(dueNanos);
+        var _ = send(query, dueNanos, traffic.tallies());
+      }
     }
   }
 
@@ -58,6 +83,7 @@ public final class Queries {
     int node = home >= 0 ? home : traffic.balancer().pick();
     long floorCut = traffic.highestCut();
     long sentNanos = Clock.nanos();
+    var connectedNanos = new AtomicLong(Long.MAX_VALUE);
     unanswered.incrementAndGet();
     return traffic
         .target()
@@ -65,7 +91,8 @@ public final class Queries {
             node,
             query,
             traffic.patience().query(),
-            () -> Tally.timeSince(dueNanos, Tally.SEND_DELAYS, tallies))
+            () -> Tally.timeSince(dueNanos, Tally.SEND_DELAYS, tallies),
+            () -> connectedNanos.set(Clock.nanos()))
         .thenApply(reply -> {
           long nanos = Clock.nanos() - dueNanos;
           switch (reply) {
@@ -77,6 +104,7 @@ public final class Queries {
           }
           if (traffic.counts(node, sentNanos)) {
             count(query, node, nanos, reply, tallies);
+            countService(nanos, Math.min(nanos, connectedNanos.get() - dueNanos), reply, tallies);
           }
           unanswered.decrementAndGet();
           return reply;
@@ -95,17 +123,11 @@ public final class Queries {
     long counted = nanos;
     if (reply instanceof Reply.Failed failed) {
       counted = Math.max(nanos, traffic.patience().query().toNanos());
-      String how = failed.status() == Reply.Failed.SILENT ? "no reply" : "" + failed.status();
       for (Tally tally : tallies) {
         tally.add(Tally.MISSES, 1);
-        tally.add(Tally.MISSES + ": " + how, 1);
+        tally.add(Tally.MISSES + ": " + failed.how(), 1);
         tally.add(nodeNames.get(node), 1);
-        if (failed.overloaded()) {
-          tally.time(nanos, Tally.REFUSALS);
-        }
       }
-    } else {
-      tallies.forEach(tally -> tally.time(nanos, Tally.ANSWERS));
     }
     if (counted > SLOW_NANOS) {
       lastSlowEndNanos.accumulateAndGet(Clock.nanos(), Math::max);
@@ -122,6 +144,21 @@ public final class Queries {
             };
     for (Tally tally : tallies) {
       tally.time(counted, names);
+    }
+  }
+
+  /** Counts the true time of a reply, with its wait for a connection and without. */
+  private static void countService(long nanos, long queuedNanos, Reply reply, List<Tally> tallies) {
+    for (Tally tally : tallies) {
+      tally.time(queuedNanos, Tally.QUEUED);
+      if (reply instanceof Reply.Done) {
+        tally.time(nanos, Tally.ANSWERS);
+        tally.add(Tally.GOOD, nanos <= SLOW_NANOS ? 1 : 0);
+        tally.add(Tally.GOOD_ONCE_SENT, nanos - queuedNanos <= SLOW_NANOS ? 1 : 0);
+      } else if (reply instanceof Reply.Failed failed && failed.overloaded()) {
+        tally.time(nanos, Tally.REFUSALS);
+        tally.time(nanos - queuedNanos, Tally.REFUSALS_ONCE_SENT);
+      }
     }
   }
 

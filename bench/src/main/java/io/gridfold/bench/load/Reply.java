@@ -21,15 +21,26 @@ public sealed interface Reply {
   /**
    * It did not.
    *
-   * @param status the HTTP status, or {@link #SILENT}
+   * @param status the HTTP status, {@link #SILENT} or {@link #SHED}
    * @param retryAfterSeconds how long the store asks the client to wait, or 0
    */
   record Failed(int status, String cause, int retryAfterSeconds) implements Reply {
     /** No reply came. */
     public static final int SILENT = 0;
 
+    /** A client that does not queue had no free connection. */
+    public static final int SHED = -1;
+
     public Failed(int status, String cause) {
       this(status, cause, 0);
+    }
+
+    String how() {
+      return switch (status) {
+        case SILENT -> "no reply";
+        case SHED -> "shed";
+        default -> "" + status;
+      };
     }
 
     boolean overloaded() {

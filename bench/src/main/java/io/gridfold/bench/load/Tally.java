@@ -31,6 +31,20 @@ public final class Tally {
 
   public static final String REFUSALS = "429";
 
+  /** The answers that came within 200 ms of when they were due. */
+  public static final String GOOD = "good";
+
+  /** How long queries waited for a connection. */
+  public static final String QUEUED = "queued";
+
+  /** As {@link #GOOD} and {@link #REFUSALS}, but timed from when the query had its connection. */
+  public static final String GOOD_ONCE_SENT = "good once sent";
+
+  public static final String REFUSALS_ONCE_SENT = "429 once sent";
+
+  /** The times of the attempts to write that got 429, which are among the refused writes. */
+  public static final String WRITE_REFUSALS = "write 429";
+
   /** A tally as it travels between load machines. */
   public record Encoded(Map<String, byte[]> latencies, Map<String, Long> counts) {}
 

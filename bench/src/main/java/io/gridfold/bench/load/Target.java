@@ -37,6 +37,19 @@ public interface Target extends AutoCloseable {
 
   CompletableFuture<Reply> query(int node, Query query, Duration timeout, Runnable taken);
 
+  /** The same, and runs {@code sent} once the query has a connection, if the target can tell. */
+  default CompletableFuture<Reply> query(
+      int node, Query query, Duration timeout, Runnable taken, Runnable sent) {
+    return query(
+        node,
+        query,
+        timeout,
+        () -> {
+          taken.run();
+          sent.run();
+        });
+  }
+
   @Override
   default void close() {}
 }

@@ -113,9 +113,13 @@ final class Write {
         retryAfter(1_000L * failed.retryAfterSeconds());
       }
       case Reply.Failed failed -> {
-        traffic.retried(
+        boolean counts =
             traffic.counts(node, attemptNanos)
-                && !(late && failed.overloaded() && failed.retryAfterSeconds() > 0));
+                && !(late && failed.overloaded() && failed.retryAfterSeconds() > 0);
+        traffic.retried(counts);
+        if (counts && failed.overloaded()) {
+          Tally.timeSince(attemptNanos, Tally.WRITE_REFUSALS, traffic.tallies());
+        }
         long pauseMillis =
             Math.min(LONGEST_PAUSE_MILLIS, 25L * (failed.overloaded() ? failures + 1 : failures));
         failures++;

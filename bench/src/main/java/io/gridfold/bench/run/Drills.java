@@ -5,12 +5,16 @@ import io.gridfold.bench.http.Api;
 import io.gridfold.bench.http.Json;
 import io.gridfold.bench.load.Clock;
 import io.gridfold.bench.load.Queries;
+import io.gridfold.bench.run.Phase.Event;
+import io.gridfold.bench.run.Phase.Ramp;
 import io.gridfold.bench.workload.Atlas;
 import io.gridfold.bench.workload.Focus;
 import io.gridfold.bench.workload.Outline;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,7 +23,9 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the name of a drill into steps: something happens while the usual load goes on. */
+/**
+ * Turns the name of a drill into steps or phases: something happens while the usual load goes on.
+ */
 public final class Drills {
   private static final Duration AFTERMATH = Duration.ofSeconds(15);
   private static final Duration COUNTING = Duration.ofSeconds(1);
@@ -88,6 +94,7 @@ public final class Drills {
    * @param time how long a flood or a lasting fault goes on, or another user is busy
    * @param downTime how long a node stays killed or paused
    * @param backTime how long the load is still timed once that node is up again
+   * @param backAt from when that node gets requests again
    * @param goneTime how long one node has been gone when a second restarts
    * @param outage how far behind the feed is when it resumes
    * @param recoveryTime the longest wait for the cluster to be level again
@@ -97,6 +104,7 @@ public final class Drills {
       Duration time,
       Duration downTime,
       Duration backTime,
+      Comeback.Stage backAt,
       Duration goneTime,
       Duration outage,
       Duration recoveryTime,
@@ -138,14 +146,50 @@ public final class Drills {
     this.usual = usual;
   }
 
-  public List<Step> steps(Drill drill) {
+  public List<StepResult> play(Drill drill) throws Exception {
+    List<Phase> phases = phases(drill);
+    var results = new ArrayList<>(phases.isEmpty() ? List.<StepResult>of() : play(phases));
+    for (Step step : steps(drill)) {
+      results.add(run.step(step));
+    }
+    return results;
+  }
+
+  public List<StepResult> play(List<Phase> phases) throws Exception {
+    var events =
+        new PhaseEvents(phases, api.access().urls().size(), this::faults, run.meeting().leads());
+    return new Phases(run, settings, usual, phases, events).play();
+  }
+
+  /** A flood's onset is timed apart, since a node takes it for a burst. */
+  private List<Phase> phases(Drill drill) {
+    String name = drill.toString();
+    Duration time = settings.time();
+    Duration onset = time.dividedBy(5);
+    Duration after = Collections.min(List.of(AFTERMATH, settings.recoveryTime()));
+    Ramp feed = Phase.USUAL_FEED;
+    return switch (drill) {
+      case QUERY_FLOOD ->
+          List.of(
+              Phase.of(name + ", onset", onset, Ramp.percent(300), feed, Event.NONE),
+              Phase.of(name, time.minus(onset), Ramp.percent(300), feed, Event.NONE),
+              Phase.of(name + ", after", after, null, feed, Event.NONE));
+      case FEED_FLOOD ->
+          List.of(
+              Phase.of(name, time.plus(run.plan().settle()), null, Ramp.percent(200), Event.NONE));
+      case DASHBOARDS -> List.of(Phase.of(name, time, null, feed, Event.BURST));
+      default -> List.of();
+    };
+  }
+
+  private List<Step> steps(Drill drill) {
     var neighbours = new Neighbours(run, api, settings.time());
     var floods = new Floods(run, settings);
     int last = api.access().urls().size() - 1;
     return switch (drill) {
-      case KILL -> eachNode(drill, node -> _ -> faults().kill(node, false));
-      case EMPTY -> eachNode(drill, node -> _ -> faults().kill(node, true));
-      case PAUSE -> eachNode(drill, node -> _ -> faults().pause(node));
+      case KILL -> eachNode(drill, node -> _ -> faults().killAndRestart(node, false));
+      case EMPTY -> eachNode(drill, node -> _ -> faults().killAndRestart(node, true));
+      case PAUSE -> eachNode(drill, node -> _ -> faults().pauseAndResume(node));
       case ROLLING_RESTART -> led(drill, _ -> faults().rollingRestart());
       case SLOW -> led(drill, _ -> faults().slow(last));
       case FULL_DISK -> led(drill, _ -> faults().fullDisk());
@@ -156,9 +200,7 @@ public final class Drills {
               step(
                   "outside",
                   _ -> new OutsideFault(run.traffic(), api).await(settings.recoveryTime())));
-      case QUERY_FLOOD -> led(drill, queries -> floods.queries(queries, usual.queriesPerSecond()));
-      case FEED_FLOOD ->
-          List.of(step("feed-flood", _ -> floods.readings()).fed(2 * settings.feedLimit()));
+      case QUERY_FLOOD, FEED_FLOOD, DASHBOARDS -> List.of();
       case LONG_SERIES -> led(drill, floods::longSeries);
       case OUTAGE -> List.of(step("outage", _ -> floods.outage()));
       case STORM ->
@@ -168,7 +210,6 @@ public final class Drills {
                   .during(_ -> new Storm(run, api.access(), settings).happen(found)));
       case MERGE_STOP -> led(drill, _ -> stopMerging());
       case BACKLOG -> led(drill, this::backlog);
-      case DASHBOARDS -> led(drill, neighbours::dashboards);
       case HUGE_QUERY -> led(drill, _ -> neighbours.hugeQueries());
       case EXPORT -> led(drill, _ -> neighbours.export());
       case WATCH -> led(drill, _ -> neighbours.watch(settings.watches(), settings.watchStep()));
@@ -225,7 +266,8 @@ public final class Drills {
     if (cluster == null) {
       throw new IllegalStateException("only a cluster that bench has started can take faults");
     }
-    return new Faults(cluster, run.traffic(), api, settings);
+    String query = "aggregate?from=now-1m&to=now&bbox=" + run.mix().saved().getFirst().box().bbox();
+    return new Faults(cluster, run.traffic(), api, settings, api.access().path(query));
   }
 
   private String stopMerging() throws IOException, InterruptedException {

@@ -1,6 +1,5 @@
 package io.gridfold.bench.run;
 
-import io.gridfold.bench.load.Background;
 import io.gridfold.bench.load.Clock;
 import io.gridfold.bench.load.Feed;
 import io.gridfold.bench.load.Queries;
@@ -15,46 +14,9 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** The drills that offer more than the cluster can take. Each says how much of it was served. */
 record Floods(Run run, Drills.Settings settings) {
-  private static final int TIMES_CAPACITY = 3;
-
-  /** A flood's first part is also timed apart, since a node takes it for a burst. */
-  private static final int ONSET_PART = 5;
-
   private static final List<Integer> SERIES_CLIENTS = List.of(8, 64, 200);
   private static final Duration AFTER_A_REFUSAL = Duration.ofMillis(100);
   private static final long LEVEL_MILLIS = 1_000;
-
-  /** Adds to the {@code usual} rate until three times the capacity is offered. */
-  String queries(Queries queries, double usual) throws InterruptedException {
-    double more = TIMES_CAPACITY * settings.capacity() - usual;
-    Tally tally = run.traffic().openTally();
-    var flood = new Background("flood", () -> queries.run(run.mix(), more));
-    Thread.sleep(settings.time().dividedBy(ONSET_PART));
-    Tally afterOnset = run.traffic().openTally();
-    Thread.sleep(settings.time().minus(settings.time().dividedBy(ONSET_PART)));
-    flood.stop();
-    run.traffic().closeTally(tally);
-    run.traffic().closeTally(afterOnset);
-    String recovery = new Recovery(run.traffic()).await(settings.recoveryTime());
-    double answered = tally.spread(Tally.ANSWERS).count() / settings.seconds();
-    return "%s offered, %s of capacity: %s; after its first fifth: answers %s, ack %s; then %s"
-        .formatted(
-            Lines.number(tally.spread(Tally.QUERIES).count() / settings.seconds()),
-            Lines.share(answered, settings.capacity()),
-            Lines.stretch(tally, settings.seconds()),
-            Lines.spread(afterOnset.spread(Tally.ANSWERS)),
-            Lines.spread(afterOnset.spread(Tally.ACKS)),
-            recovery);
-  }
-
-  /** Waits out a step whose feed is too fast. */
-  String readings() throws InterruptedException {
-    Tally tally = run.traffic().openTally();
-    Thread.sleep(settings.time());
-    run.traffic().closeTally(tally);
-    double stored = tally.count(Tally.ROWS) * run.meeting().parts() / settings.seconds();
-    return Lines.share(stored, settings.feedLimit()) + " of the limit stored";
-  }
 
   /** More and more clients each repeat a long series. The crowds share the drill's time. */
   String longSeries(Queries queries) throws InterruptedException {

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Gatherers;
 
@@ -20,6 +21,7 @@ public final class Lines {
       List.of("plain", "series", "street", "district", "city", "region", Tally.HEAT_MAPS);
   private static final List<String> COSTS =
       List.of("cores", "memory_a_reading", "bytes_a_reading", "folders_a_copy", "nodes_unmeasured");
+  private static final double NOTABLE_QUEUE_MS = 50;
   private static final int WORST_NODES = 3;
   private static final int MOST_COLUMNS = 15;
 
@@ -69,21 +71,88 @@ public final class Lines {
             step.heldFeed() ? "" : " (of " + number(step.feedRate()) + ")",
             spread(step.latency(Tally.ACKS)),
             millis(step.latency(Tally.ACK_GAPS).maxMs()),
-            step.count(Tally.REFUSED_WRITES) == 0
-                ? ""
-                : ", " + step.count(Tally.REFUSED_WRITES) + " refused",
+            refusedWrites(step),
             lag != null ? "; lag p99 " + number(lag) : "",
             step.note().isEmpty() ? "" : "; " + step.note());
   }
 
   /** Whether the load was held, at what cost, and how each minute went. */
   static String outcome(StepResult step) {
-    List<String> missed = step.missed(Goal.HELD);
     var costs = new LinkedHashMap<>(step.cluster());
     costs.keySet().retainAll(COSTS);
-    return (missed.isEmpty() ? "  held" : "  NOT held (" + String.join(", ", missed) + ")")
+    return "  "
+        + held(step)
         + (costs.isEmpty() ? "" : "; " + figures(costs))
         + (step.minutes().isEmpty() ? "" : "\n  " + minutes(step.minutes()));
+  }
+
+  private static String held(StepResult step) {
+    List<String> missed = step.missed(Goal.HELD);
+    return missed.isEmpty() ? "held" : "NOT held (" + String.join(", ", missed) + ")";
+  }
+
+  /** A phase in one line, since a summary has many. */
+  static String phase(StepResult phase) {
+    return "%s: %s"
+        .formatted(
+            phase.name(),
+            joined(
+                    List.of(
+                        service(phase),
+                        "%s rows/s%s ack p99 %s%s"
+                            .formatted(
+                                number(phase.acknowledgedPerSecond()),
+                                phase.heldFeed() ? "" : " (of " + number(phase.feedRate()) + ")",
+                                millis(phase.latency(Tally.ACKS).p99Ms()),
+                                refusedWrites(phase)),
+                        phase.meets(Goal.HELD) ? "held" : "NOT held",
+                        phase.note()))
+                + (phase.minutes().isEmpty() ? "" : "\n  " + minutes(phase.minutes())));
+  }
+
+  /** What became of the queries, and what would have if none had waited for a connection. */
+  private static String service(StepResult step) {
+    Tally.Spread answers = step.latency(Tally.ANSWERS);
+    long offered = step.latency(Tally.QUERIES).count();
+    long good = step.count(Tally.GOOD);
+    Tally.Spread queued = step.latency(Tally.QUEUED);
+    var others = new TreeMap<>(step.counts());
+    others.remove(Tally.MISSES + ": 429");
+    return "good %s/s (%s) %s%s%s%s%s"
+        .formatted(
+            number((double) good / step.seconds()),
+            offered == 0 ? "no queries" : Math.floorDiv(100 * good, offered) + "%",
+            spread(answers),
+            answers.count() == good ? "" : ", " + (answers.count() - good) + " late",
+            refusals(step.latency(Tally.REFUSALS)),
+            misses(others),
+            queued.p99Ms() < NOTABLE_QUEUE_MS
+                ? ""
+                : "; queued p99 %s, once sent good %s/s%s"
+                    .formatted(
+                        millis(queued.p99Ms()),
+                        number((double) step.count(Tally.GOOD_ONCE_SENT) / step.seconds()),
+                        refusals(step.latency(Tally.REFUSALS_ONCE_SENT))));
+  }
+
+  /** How many got 429, and its p50 and p99. */
+  static String refusals(Tally.Spread times) {
+    return times.count() == 0
+        ? ""
+        : ", 429 x%d in %s/%s"
+            .formatted(times.count(), millis(times.p50Ms()), millis(times.p99Ms()));
+  }
+
+  private static String refusedWrites(StepResult step) {
+    long refused = step.count(Tally.REFUSED_WRITES);
+    return refused == 0
+        ? ""
+        : ", " + refused + " refused" + refusals(step.latency(Tally.WRITE_REFUSALS));
+  }
+
+  /** Those of some notes that say anything. */
+  static String joined(List<String> notes) {
+    return notes.stream().filter(note -> !note.isEmpty()).collect(joining("; "));
   }
 
   /** A long step's minutes share columns, each of which shows its worst. */
@@ -133,16 +202,16 @@ public final class Lines {
             .filter(kind -> step.latency(kind).count() > 0)
             .map(kind -> kind + " " + spread(step.latency(kind)))
             .collect(joining(", "));
-    return "  %s\n  %s\n  cluster: %s\n  load: %s cores, send delay %s, write delay %s, %d write retries%s"
+    return "  %s\n  %s\n  %s\n  cluster: %s\n  load: %s cores, send delay %s, write delay %s, %d write retries"
         .formatted(
+            service(step),
             kinds,
             nodes(step),
             figures(step.cluster()),
             number(step.loadCores()),
             spread(step.latency(Tally.SEND_DELAYS)),
             spread(step.latency(Tally.WRITE_DELAYS)),
-            step.count(Tally.RETRIES),
-            misses(step.counts()));
+            step.count(Tally.RETRIES));
   }
 
   /** How many queries failed in each way. */
@@ -159,13 +228,12 @@ public final class Lines {
 
   /** What clients saw during one stretch of a drill. */
   static String stretch(Tally tally, double seconds) {
-    Tally.Spread refusals = tally.spread(Tally.REFUSALS);
     return "%s answers/s %s%s%s; %s rows/s ack %s, %d writes refused"
         .formatted(
             number(tally.spread(Tally.ANSWERS).count() / seconds),
             spread(tally.spread(Tally.ANSWERS)),
             misses(tally.counts()),
-            refusals.count() == 0 ? "" : ", a 429 takes " + spread(refusals),
+            refusals(tally.spread(Tally.REFUSALS)),
             number(tally.count(Tally.ROWS) / seconds),
             spread(tally.spread(Tally.ACKS)),
             tally.count(Tally.REFUSED_WRITES));

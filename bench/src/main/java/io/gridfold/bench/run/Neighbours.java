@@ -7,7 +7,6 @@ import io.gridfold.bench.http.Json;
 import io.gridfold.bench.load.Background;
 import io.gridfold.bench.load.Clock;
 import io.gridfold.bench.load.Feed;
-import io.gridfold.bench.load.Queries;
 import io.gridfold.bench.load.Tally;
 import io.gridfold.bench.workload.Query;
 import java.io.BufferedReader;
@@ -23,33 +22,12 @@ import java.util.concurrent.Executors;
  * says how that user fared; the step's own figures say how the main job did.
  */
 record Neighbours(Run run, Api api, Duration duration) {
-  private static final long MINUTE_NANOS = 60_000_000_000L;
   private static final String TIMES = "times";
   private static final String FAILURES = "failures";
   private static final List<String> HUGE_QUERIES =
       List.of(
           "aggregate?from=now-1000s&to=now&window=100ms",
           "grid?bbox=-10,36,31,61&cols=256&rows=256&from=now-19m&to=now");
-
-  /** Asks for every saved box at once, on each minute. */
-  String dashboards(Queries queries) throws InterruptedException {
-    long endNanos = endNanos();
-    var tally = new Tally();
-    List<Query> boxes = run.mix().saved();
-    long dueNanos = Math.ceilDiv(Clock.nanos(), MINUTE_NANOS) * MINUTE_NANOS;
-    do {
-      Clock.sleepUntil(dueNanos);
-      for (Query query : boxes) {
-        var _ = queries.send(query, dueNanos, List.of(tally));
-      }
-      dueNanos += MINUTE_NANOS;
-    } while (dueNanos < endNanos);
-    Thread.sleep(run.traffic().patience().query());
-    Clock.sleepUntil(endNanos);
-    return "bursts of %d: %s, %d missed"
-        .formatted(
-            boxes.size(), Lines.spread(tally.spread(Tally.QUERIES)), tally.count(Tally.MISSES));
-  }
 
   /** Asks for 10,000 windows and for 65,536 cells over everything, one after the other. */
   String hugeQueries() throws InterruptedException {

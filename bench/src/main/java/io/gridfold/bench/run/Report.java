@@ -6,13 +6,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Everything that a run found. It is also the JSON output.
  *
  * @param format the version of the JSON output
- * @param steps the steps at steady rates, as against the {@code drills}
+ * @param steps the steps at steady rates, as against the {@code drills} and the {@code phases}
  * @param found what the searches found, if there were any
  */
 public record Report(
@@ -25,6 +26,7 @@ public record Report(
     Run.Preload preload,
     List<StepResult> steps,
     List<StepResult> drills,
+    List<StepResult> phases,
     List<Timeline.Moment> timeline,
     Verdict verdict,
     double checkSeconds,
@@ -39,6 +41,33 @@ public record Report(
         .max(
             Comparator.comparingDouble(StepResult::queryRate)
                 .thenComparingDouble(StepResult::feedRate));
+  }
+
+  /** With the results of the same run by another client, whose names begin with {@code label}. */
+  public Report and(Report other, String label) {
+    Function<Function<Report, List<StepResult>>, List<StepResult>> both =
+        part ->
+            Stream.concat(
+                    part.apply(this).stream(),
+                    part.apply(other).stream().map(step -> step.named(label + " " + step.name())))
+                .toList();
+    var figures = new LinkedHashMap<>(found);
+    other.found.forEach((name, value) -> figures.put(label + "_" + name, value));
+    return new Report(
+        format,
+        seed,
+        workload,
+        nodes,
+        cars,
+        goal,
+        preload,
+        both.apply(Report::steps),
+        both.apply(Report::drills),
+        both.apply(Report::phases),
+        Stream.concat(timeline.stream(), other.timeline.stream()).toList(),
+        verdict.plus(other.verdict),
+        checkSeconds + other.checkSeconds,
+        figures);
   }
 
   /**
@@ -57,8 +86,10 @@ public record Report(
                 Lines.number(preload.seconds()),
                 Lines.number(preload.readings() / preload.seconds()));
     List<String> lines =
-        Stream.concat(steps.stream(), drills.stream())
-            .map(step -> Lines.step(step) + "\n" + Lines.outcome(step) + "\n")
+        Stream.concat(
+                Stream.concat(steps.stream(), drills.stream())
+                    .map(step -> Lines.step(step) + "\n" + Lines.outcome(step) + "\n"),
+                phases.stream().map(phase -> Lines.phase(phase) + "\n"))
             .toList();
     String whole = head + String.join("", lines) + headline(true) + checked() + result();
     if (whole.length() <= MOST_CHARACTERS) {

@@ -1,7 +1,6 @@
 package io.gridfold.bench.run;
 
 import io.gridfold.bench.cluster.Monitor;
-import io.gridfold.bench.cluster.Processes;
 import io.gridfold.bench.load.Background;
 import io.gridfold.bench.load.Clock;
 import io.gridfold.bench.load.Feed;
@@ -23,7 +22,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -36,7 +37,6 @@ public final class Run {
   private static final double FEED_HELD = 0.97;
 
   static final Duration BACKFILL_AGE = Duration.ofDays(2);
-  private static final Duration MINUTE = Duration.ofMinutes(1);
 
   /** History that was loaded as fast as it was taken. */
   public record Preload(long readings, double seconds) {}
@@ -60,6 +60,7 @@ public final class Run {
   private final World world;
   private final QueryMix mix;
   private final Fleets fleets;
+  private final SplittableRandom draws;
   private final List<Background> liveFeeds = new ArrayList<>();
   private final List<Supplier<Answer>> samples = new ArrayList<>();
 
@@ -72,6 +73,7 @@ public final class Run {
     this.world = new World(plan.world());
     this.mix = mix(plan.workload().queries(), false);
     this.fleets = new Fleets(traffic, world, meeting, plan.datasets());
+    this.draws = new SplittableRandom(plan.world().seed() * meeting.parts() + meeting.part());
   }
 
   /**
@@ -130,51 +132,66 @@ public final class Run {
           case STORM -> mix(plan.workload().queries(), true);
           case USUAL, ROUGH -> mix;
         };
-    long moreCars = Math.round(step.readingsPerSecond() * Plan.PERIOD_MILLIS / 1e3) - plan.cars();
-    long nowMillis = meeting.agree(Clock.millis());
-    var senders = new ArrayList<Background>();
-    if (moreCars > 0) {
-      Feed more = fleets.add(moreCars, Plan.PERIOD_MILLIS, nowMillis, plan.feed());
-      senders.add(new Background("more feed", more::runLive));
-    }
-    var sampler = new Sampler(rough ? 0 : Math.ceilDiv(plan.checksPerStep(), meeting.parts()));
+    var more = new MoreCars(this);
+    more.reach(step.readingsPerSecond(), meeting.agree(Clock.millis()));
+    Sampler sampler = rough ? new Sampler(0) : sampler();
     var queries = new Queries(traffic, sampler);
-    double rate = step.queriesPerSecond() / meeting.parts();
-    senders.add(new Background("queries", () -> queries.run(asked, step.change(), rate)));
+    var pace = Queries.Pace.steady(step.queriesPerSecond() / meeting.parts());
+    RandomGenerator random = draws();
+    var asker = new Background("queries", () -> queries.run(asked, step.change(), pace, random));
     Thread.sleep(step.kind() == Step.Kind.STORM ? Duration.ZERO : plan.settle());
 
-    Supplier<Map<String, Double>> spending = monitor.start();
     meeting.agree(0);
-    double cpuSeconds = Processes.cpuSeconds(ProcessHandle.current());
-    long startNanos = Clock.nanos();
-    Tally tally = traffic.openTally();
-    var minutes = new ArrayList<Intervals.Interval>();
-    var clock = new Intervals(traffic, rough ? Monitor.NONE : monitor, MINUTE, minutes::add);
+    var stretch = new Stretch(traffic, monitor, rough ? Monitor.NONE : monitor);
     String note = step.event().happen(queries);
     meeting.agree(0);
-    traffic.closeTally(tally);
-    clock.end();
-    double seconds = Clock.secondsSince(startNanos);
-    double cores = (Processes.cpuSeconds(ProcessHandle.current()) - cpuSeconds) / seconds;
+    stretch.end();
     long endNanos = Clock.nanos();
-    Map<String, Double> spent = spending.get();
-    clock.finish();
+    stretch.awaitFigures();
 
-    for (Background sender : senders) {
-      sender.stop();
-    }
+    more.stop();
+    asker.stop();
     queries.awaitAnswers();
-    traffic.awaitWritesSentBefore(endNanos);
-    liveFeeds.forEach(Background::throwIfFailed);
+    awaitWrites(endNanos);
+    keep(sampler);
+    return logged(result(step, stretch.share(note), goal), rough);
+  }
+
+  Stretch stretch() {
+    return new Stretch(traffic, monitor, monitor);
+  }
+
+  Sampler sampler() {
+    return new Sampler(Math.ceilDiv(plan.checksPerStep(), meeting.parts()));
+  }
+
+  /** Has its answers checked at the end. */
+  void keep(Sampler sampler) {
     samples.addAll(sampler.sample());
-    var share = new Share(tally.encode(), seconds, spent, cores, note, shares(minutes));
-    StepResult result = merge(step, meeting.gather(share, Share.class)).judged(goal);
+  }
+
+  /** Draws for one sender of queries, which are the same in every run of this seed. */
+  RandomGenerator draws() {
+    return draws.split();
+  }
+
+  void awaitWrites(long sentBeforeNanos) throws InterruptedException {
+    traffic.awaitWritesSentBefore(sentBeforeNanos);
+    liveFeeds.forEach(Background::throwIfFailed);
+  }
+
+  /** Every part must ask. */
+  StepResult result(Step step, Share own, Goal goal) throws IOException, InterruptedException {
+    return merge(step, meeting.gather(own, Share.class)).judged(goal);
+  }
+
+  StepResult logged(StepResult result, boolean briefly) {
     result
         .minutes()
         .forEach(minute -> log.println(Lines.step(minute) + "\n" + Lines.outcome(minute)));
     log.println(
         Lines.step(result)
-            + (rough ? "" : "\n" + Lines.outcome(result) + "\n" + Lines.details(result)));
+            + (briefly ? "" : "\n" + Lines.outcome(result) + "\n" + Lines.details(result)));
     if (result.count(Tally.MISSES) + result.count(Tally.RETRIES) > 0) {
       log.println("  last failure: " + traffic.lastFailure());
     }
@@ -187,7 +204,7 @@ public final class Run {
     for (Intervals.Interval minute : minutes) {
       var share =
           new Share(minute.tally().encode(), minute.seconds(), minute.cluster(), 0, "", List.of());
-      if (!shares.isEmpty() && 2 * minute.seconds() < MINUTE.toSeconds()) {
+      if (!shares.isEmpty() && 2 * minute.seconds() < Stretch.MINUTE.toSeconds()) {
         Share before = shares.removeLast();
         minute.tally().absorb(before.tally());
         share =
@@ -328,11 +345,16 @@ public final class Run {
     return new QueryMix(world, settings, plan.startMillis(), plan.datasets(), inStorm);
   }
 
+  /** The usual mix, with saved boxes around where their cars are at another time. */
+  QueryMix mixWithBoxesOf(long timeMillis) {
+    return new QueryMix(world, plan.workload().queries(), timeMillis, plan.datasets(), false);
+  }
+
   /** Asks one query outside the figures, whose answer is sure to be checked. Says if it got one. */
   boolean askAndCheck(Query query) {
     var sampler = new Sampler(1);
     Reply reply = new Queries(traffic, sampler).send(query, Clock.nanos(), List.of()).join();
-    samples.addAll(sampler.sample());
+    keep(sampler);
     return reply instanceof Reply.Done;
   }
 

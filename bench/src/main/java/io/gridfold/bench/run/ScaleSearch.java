@@ -65,6 +65,7 @@ public final class ScaleSearch {
         shown.preload(),
         steps,
         List.of(),
+        List.of(),
         shown.timeline(),
         reports.stream().map(Report::verdict).reduce(Verdict.NONE, Verdict::plus),
         reports.stream().mapToDouble(Report::checkSeconds).sum(),

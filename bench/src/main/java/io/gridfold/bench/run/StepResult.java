@@ -69,12 +69,22 @@ public record StepResult(
 
   /** With a note that says so, if it is {@link #spoiled}. */
   StepResult judged(Goal goal) {
-    String warned = (note.isEmpty() ? "" : note + "; ") + "SPOILED: the load generator was late";
-    return spoiled(goal)
-        ? new StepResult(
-            name, queryRate, feedRate, heldFeed, seconds, latencies, counts, cluster, loadCores,
-            warned, minutes)
-        : this;
+    return spoiled(goal) ? noted("SPOILED: the load generator was late") : this;
+  }
+
+  StepResult noted(String more) {
+    return new StepResult(
+        name,
+        queryRate,
+        feedRate,
+        heldFeed,
+        seconds,
+        latencies,
+        counts,
+        cluster,
+        loadCores,
+        Lines.joined(List.of(note, more)),
+        minutes);
   }
 
   StepResult named(String other) {

@@ -5,7 +5,6 @@ import io.gridfold.bench.load.Clock;
 import io.gridfold.bench.load.Tally;
 import io.gridfold.bench.load.Traffic;
 import io.gridfold.bench.run.Intervals.Interval;
-import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,78 +12,111 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
- * Prints this load machine's latencies and the cluster's state every few seconds. A line comes once
- * its slowest query must have ended. Its own thread owns it until it is stopped.
+ * This load machine's latencies and the cluster's state, every few seconds. The listener gets each
+ * moment once its slowest query must have ended. The intervals' listener owns it until it is
+ * stopped.
  */
 public final class Timeline {
   private static final List<String> SHOWN =
       List.of("lag_p99_ms", "cores", "max_anon_mib", "buffer_mib", "folders_mib", "tiles");
 
-  /** The interval that ended {@code atSeconds} after the timeline began. */
+  /** A query's time-out starts only when the generator has got to it. */
+  private static final long SLACK_NANOS = 500_000_000;
+
+  /**
+   * The interval that ended {@code atSeconds} after the timeline began.
+   *
+   * @param refusals the times of the queries that got 429, which are among the {@code misses}
+   * @param oldestWriteSeconds how long a write had been waiting at its end
+   */
   public record Moment(
       double atSeconds,
+      double seconds,
       double rowsPerSecond,
       Tally.Spread queries,
       Tally.Spread newBoxes,
       Tally.Spread savedBoxes,
+      long good,
       long misses,
+      Tally.Spread refusals,
       Tally.Spread acks,
-      Map<String, Double> cluster) {}
+      long refusedWrites,
+      double oldestWriteSeconds,
+      Map<String, Double> cluster) {
+    public String line() {
+      var shown = new LinkedHashMap<>(cluster);
+      shown.keySet().retainAll(SHOWN);
+      return "%5.0f s: %s q/s, %s good, %s, %d missed%s%s; %s rows/s ack %s, %d refused, oldest %s s; %s"
+          .formatted(
+              atSeconds,
+              Lines.number((double) queries.count() / seconds),
+              Lines.number((double) good / seconds),
+              Lines.spread(queries),
+              misses,
+              Lines.refusals(refusals),
+              Lines.boxes(newBoxes, savedBoxes),
+              Lines.number(rowsPerSecond),
+              Lines.spread(acks),
+              refusedWrites,
+              Lines.number(Math.rint(oldestWriteSeconds * 10) / 10),
+              Lines.figures(shown));
+    }
+  }
 
   private final long startNanos = Clock.nanos();
-  private final Deque<Interval> unprinted = new ArrayDeque<>();
+  private final Deque<Interval> untold = new ArrayDeque<>();
   private final List<Moment> moments = new ArrayList<>();
-  private final PrintWriter out;
+  private final Consumer<Moment> listener;
   private final Intervals intervals;
 
   /** A timeline with an interval of zero stays empty. */
-  public Timeline(Traffic traffic, Monitor monitor, Duration every, PrintWriter out) {
-    this.out = out;
+  public Timeline(Traffic traffic, Monitor monitor, Duration every, Consumer<Moment> listener) {
+    this.listener = listener;
     this.intervals =
         new Intervals(
             traffic,
             monitor,
             every,
             interval -> {
-              unprinted.add(interval);
-              printUntil(interval.endNanos() - traffic.patience().query().toNanos());
+              untold.add(interval);
+              tellUntil(interval.endNanos() - traffic.patience().query().toNanos() - SLACK_NANOS);
             });
   }
 
-  private void printUntil(long nanos) {
-    while (!unprinted.isEmpty() && unprinted.getFirst().endNanos() <= nanos) {
-      Interval interval = unprinted.removeFirst();
-      var moment =
+  private void tellUntil(long nanos) {
+    while (!untold.isEmpty() && untold.getFirst().endNanos() <= nanos) {
+      Interval interval = untold.removeFirst();
+      Tally tally = interval.tally();
+      moments.add(
           new Moment(
               (interval.endNanos() - startNanos) / 1e9,
-              interval.tally().count(Tally.ROWS) / interval.seconds(),
-              interval.tally().spread(Tally.QUERIES),
-              interval.tally().spread(Tally.NEW_BOXES),
-              interval.tally().spread(Tally.SAVED_BOXES),
-              interval.tally().count(Tally.MISSES),
-              interval.tally().spread(Tally.ACKS),
-              interval.cluster());
-      moments.add(moment);
-      var shown = new LinkedHashMap<>(moment.cluster());
-      shown.keySet().retainAll(SHOWN);
-      out.printf(
-          "%5.0f s: %s q/s %s, %d missed%s; %s rows/s ack %s; %s%n",
-          moment.atSeconds(),
-          Lines.number(moment.queries().count() / interval.seconds()),
-          Lines.spread(moment.queries()),
-          moment.misses(),
-          Lines.boxes(moment.newBoxes(), moment.savedBoxes()),
-          Lines.number(moment.rowsPerSecond()),
-          Lines.spread(moment.acks()),
-          Lines.figures(shown));
+              interval.seconds(),
+              tally.count(Tally.ROWS) / interval.seconds(),
+              tally.spread(Tally.QUERIES),
+              tally.spread(Tally.NEW_BOXES),
+              tally.spread(Tally.SAVED_BOXES),
+              tally.count(Tally.GOOD),
+              tally.count(Tally.MISSES),
+              tally.spread(Tally.REFUSALS),
+              tally.spread(Tally.ACKS),
+              tally.count(Tally.REFUSED_WRITES),
+              interval.oldestWrite().toMillis() / 1e3,
+              interval.cluster()));
+      listener.accept(moments.getLast());
     }
+  }
+
+  /** Ends the last interval, whose requests may still be under way. */
+  void end() {
+    intervals.end();
   }
 
   public List<Moment> stop() throws InterruptedException {
     intervals.finish();
-    printUntil(Long.MAX_VALUE);
+    tellUntil(Long.MAX_VALUE);
     return moments;
   }
 }

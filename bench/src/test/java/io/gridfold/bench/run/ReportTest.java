@@ -8,6 +8,7 @@ import io.gridfold.bench.load.Tally;
 import io.gridfold.bench.oracle.Verdict;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,6 +46,7 @@ class ReportTest {
         steps,
         List.of(),
         List.of(),
+        List.of(),
         verdict,
         1,
         Map.of());
@@ -75,7 +77,8 @@ class ReportTest {
   private static List<Long> missesOfMinutes(double... seconds) {
     var minutes =
         DoubleStream.of(seconds)
-            .mapToObj(length -> new Intervals.Interval(0, length, new Tally(), Map.of()))
+            .mapToObj(
+                length -> new Intervals.Interval(0, length, new Tally(), Duration.ZERO, Map.of()))
             .toList();
     minutes.forEach(minute -> minute.tally().add(Tally.MISSES, 1));
     return Run.shares(minutes).stream()

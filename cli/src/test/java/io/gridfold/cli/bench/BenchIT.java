@@ -48,6 +48,21 @@ class BenchIT {
   }
 
   @Test
+  void phasesStrikeNodesForEachClientAndAnswersStayRight() throws Exception {
+    String line =
+        "bench --scale 0.002 --preload 2m --rows 50 --queries 50 --warm-up 0 --self-warm-up 0"
+            + " --phases 1s:10-100,1s:50:3:pause,1s:resume,1s:burst,1s:power-off,1s:start"
+            + " --clients queuing,shedding --check 5 --nodes 1 --memory 512m --port "
+            + Gridfold.freePorts(5);
+    String output = Gridfold.run((Object[]) line.split(" ", -1)).succeeded();
+    assertTrue(
+        output.matches(
+            "(?s).*resume: .*node 0 listens .*a burst of 3000.*shedding 1s:power-off: .*no reply"
+                + ".*: [1-9]\\d* exact, .* 0 wrong\\s*"),
+        output);
+  }
+
+  @Test
   void aStormIntoSeveralDatasetsWithARetentionGetsRightAnswers() throws Exception {
     String line =
         "bench --scale 0.002 --preload 2m --queries 50 --warm-up 0 --duration 0 --datasets 5"
