@@ -65,11 +65,31 @@ spec:
       initContainers:
         - name: own-voucher-folder
           image: gridfold:0.6.0
-          command: [chown, "8400:8400", /run/gridfold, /var/cache/gridfold/vouchers]
+          command: [install, -d, -o, "8400", -g, "8400", -m, "700", /run/gridfold, /var/cache/gridfold]
           securityContext: { runAsUser: 0 }
+          env:
+            - name: NAMESPACE
+              valueFrom:
+                fieldRef: { fieldPath: metadata.namespace }
           volumeMounts:
-            - { name: voucher, mountPath: /run/gridfold }
-            - { name: voucher-copy, mountPath: /var/cache/gridfold/vouchers }
+            - { name: voucher, mountPath: /run/gridfold, subPathExpr: $(NAMESPACE) }
+            - { name: cache, mountPath: /var/cache/gridfold, subPathExpr: $(NAMESPACE) }
+        # Makes the start cache once for each host and release. A node can do without.
+        - name: prepare
+          image: gridfold:0.6.0
+          command: [sh, -c, "gridfold prepare --memory 13g || true"]
+          env:
+            - name: NAMESPACE
+              valueFrom:
+                fieldRef: { fieldPath: metadata.namespace }
+          resources:
+            requests: { cpu: "4", memory: 2Gi }
+            limits: { cpu: "4", memory: 16Gi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: cache, mountPath: /var/cache/gridfold, subPathExpr: $(NAMESPACE) }
       containers:
         - name: node
           image: gridfold:0.6.0
@@ -86,6 +106,11 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: { fieldPath: metadata.name }
+            - name: NAMESPACE
+              valueFrom:
+                fieldRef: { fieldPath: metadata.namespace }
+            # Kubernetes kills a whole container if one of its processes runs out of memory.
+            - { name: GRIDFOLD_NO_PREPARE, value: "1" }
             - { name: RUNTIME_DIRECTORY, value: /run/gridfold }
           ports:
             - { name: https, containerPort: 8400 }
@@ -119,15 +144,15 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /var/lib/gridfold }
-            - { name: voucher, mountPath: /run/gridfold }
-            - { name: voucher-copy, mountPath: /var/cache/gridfold/vouchers }
+            - { name: voucher, mountPath: /run/gridfold, subPathExpr: $(NAMESPACE) }
+            - { name: cache, mountPath: /var/cache/gridfold, subPathExpr: $(NAMESPACE) }
             - { name: security, mountPath: /etc/gridfold/security, readOnly: true }
       volumes:
         # The host's /run is in memory, and outlasts a pod.
         - name: voucher
           hostPath: { path: /run/gridfold-pods, type: DirectoryOrCreate }
-        # This outlasts a reboot of the host too.
-        - name: voucher-copy
+        # This outlasts a reboot of the host too. It has the voucher's copy and the start cache.
+        - name: cache
           hostPath: { path: /var/cache/gridfold-pods, type: DirectoryOrCreate }
         - name: security
           secret:

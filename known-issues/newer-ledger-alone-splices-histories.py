@@ -10,6 +10,7 @@ from harness.trial import CONTROL, Verdict, run
 
 def trial() -> Verdict:
     [a] = grown("a").start()
+    a.options = ["--stay-alone"]
     due = write(a, 10)
     older = stop_and_copy(a)[a]
     for batches in (40, 5):

@@ -28,7 +28,7 @@ def trial() -> Verdict:
         start(twin)
         twin.stop()
 
-    a.launcher = GRIDFOLD
+    a.launcher, a.options = GRIDFOLD, ["--stay-alone"]
     start(a)
     due += write(a, 200)
     time.sleep(15)

@@ -12,6 +12,7 @@ from harness.trial import CONTROL, Verdict, require, run, until
 
 def trial() -> Verdict:
     (node,) = Cluster("a", memory="512m", founders=1).start()
+    node.options = ["--stay-alone"]
     due = write(node, 3)
     node.stop()
     old = copy_folder(node)

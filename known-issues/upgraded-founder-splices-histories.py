@@ -23,7 +23,7 @@ def trial() -> Verdict:
     time.sleep(3)
     newer = stop_and_copy(a)[a]
 
-    a.launcher = GRIDFOLD
+    a.launcher, a.options = GRIDFOLD, ["--stay-alone"]
     # Each time the ledger is the longer fork, so that no number gives the mixture away.
     for part, batches in () if CONTROL else (("ledger", 3), ("tiles", 60)):
         put_back(a, older)
@@ -40,7 +40,7 @@ def trial() -> Verdict:
     due += write(a, 3)
     a.stop()
 
-    a.launcher = old
+    a.launcher, a.options = old, []
     a.start()
     if (counts := counts_until_it_stops(a)) or a.alive():
         return True, f"the earlier release runs on the upgraded folder, and counts {counts} of {due}"

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -112,6 +113,9 @@ class StoredFormatTest {
           describe(path + "{}", map.getActualTypeArguments()[1], lines);
       case Class<?> plain when plain == NodeId.class -> describe(path, String.class, lines);
       case Class<?> plain when plain.isRecord() -> {
+        if (plain.getAnnotation(JsonIgnoreProperties.class) instanceof JsonIgnoreProperties old) {
+          List.of(old.value()).forEach(name -> lines.add(path + "." + name + " ignored"));
+        }
         for (RecordComponent field : plain.getRecordComponents()) {
           String name = path + "." + fixedName(field.getAccessor());
           describe(name, field.getGenericType(), lines);

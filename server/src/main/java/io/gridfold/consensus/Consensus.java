@@ -36,13 +36,17 @@ public interface Consensus {
    * @param founders the first members; empty on a node that joins later
    * @param snapshotEvery commands between snapshots
    * @param absent members that an operator has declared lost, and that a start does not wait for
+   * @param trustsDisk whether a sole voter may take its log for the newest, with no voucher
+   * @param absentAfterNanos when a start on a whole log counts the silent members as absent too
    */
   record Options(
       NodeId self,
       List<NodeId> founders,
       long electionTimeoutNanos,
       int snapshotEvery,
-      List<NodeId> absent) {
+      List<NodeId> absent,
+      boolean trustsDisk,
+      long absentAfterNanos) {
     public Options {
       if (!founders.isEmpty()) {
         Group.checkVoters(founders);

@@ -13,6 +13,9 @@ import java.util.List;
 final class LogVoucher {
   private static final long NOT_CAUGHT_UP = Long.MIN_VALUE;
 
+  /** A sole voter has yet to catch up in this start, but an earlier one did on the same log. */
+  private static final long WAS_ALONE = NOT_CAUGHT_UP + 1;
+
   /** A log's state. It needs no vote, since a member casts none in the term that it starts in. */
   record Mark(int term, long knownIndex, Position last, boolean blank) {
     private static final int NUMBERS = 5;
@@ -38,6 +41,7 @@ final class LogVoucher {
 
   private final boolean behind;
   private final boolean lost;
+  private final boolean wasAlone;
   private boolean proven;
   private Mark synced;
 
@@ -51,6 +55,7 @@ final class LogVoucher {
     long[] left = voucher.read(Part.LOG);
     boolean same = marks(left).contains(found);
     proven = same && left[0] == startNumber && !sole;
+    wasAlone = same && left[0] != NOT_CAUGHT_UP && sole;
     if (left.length > 0 && !same) {
       voucher.erase(Part.REGISTRATION);
     }
@@ -87,6 +92,11 @@ final class LogVoucher {
     return behind;
   }
 
+  /** Whether a sole voter has counted on this very log since this machine booted. */
+  boolean wasAlone() {
+    return wasAlone;
+  }
+
   /** Whether it is gone, though no reboot has erased it. */
   boolean isLost() {
     return lost;
@@ -112,7 +122,8 @@ final class LogVoucher {
   }
 
   private void write(Mark next) {
-    var out = LongBuffer.allocate(1 + 2 * Mark.NUMBERS).put(proven ? startNumber : NOT_CAUGHT_UP);
+    long unproven = wasAlone ? WAS_ALONE : NOT_CAUGHT_UP;
+    var out = LongBuffer.allocate(1 + 2 * Mark.NUMBERS).put(proven ? startNumber : unproven);
     synced.write(out);
     next.write(out);
     voucher.write(Part.LOG, out.array());

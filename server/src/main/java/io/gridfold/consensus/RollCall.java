@@ -24,6 +24,7 @@ final class RollCall {
   private static final int TICKS_PER_WARNING = 200;
 
   private final NodeId self;
+  private final long heartbeatNanos;
   private final Guard guard;
   private final Log log;
   private final RaftNodeImpl raft;
@@ -36,12 +37,13 @@ final class RollCall {
   private long metGroupIndex;
 
   RollCall(
-      NodeId self,
+      Consensus.Options options,
       Guard guard,
       Log log,
       RaftNodeImpl raft,
       BiConsumer<NodeId, ConsensusMessage> send) {
-    this.self = self;
+    self = options.self();
+    heartbeatNanos = options.heartbeatNanos();
     this.guard = guard;
     this.log = log;
     this.raft = raft;
@@ -101,7 +103,7 @@ final class RollCall {
       callers.forEach(this::ask);
       callers.clear();
     }
-    waitedTicks++;
+    guard.onWaited(++waitedTicks * heartbeatNanos);
     if (waitedTicks % TICKS_PER_WARNING == EAGER_TICKS
         && !guard.settled()
         && guard.known().voters().contains(self)) {
@@ -122,6 +124,9 @@ final class RollCall {
     RaftState state = raft.state();
     if (state.committedGroupMembers().getLogIndex() > guard.known().index()) {
       guard.learn(RaftModels.group(state.committedGroupMembers()));
+    }
+    if (guard.lacksWordOfGrowth() && log.isStillAlone()) {
+      guard.onStillAlone();
     }
     if (!guard.settled() || guard.blank()) {
       guard.review(last(), latest(), waitedTicks >= WITNESS_TICKS);
@@ -153,6 +158,11 @@ final class RollCall {
 
   /** See {@link Consensus#obstacle}. */
   @Nullable String obstacle() {
+    if (guard.lacksWordOfGrowth() && !log.isStillAlone()) {
+      return "this lone node has no voucher, as after a reboot, so it cannot tell whether its cluster has grown since its folder was"
+          + " written. If it has not, create the empty file ledger/trusted in that folder. If it never will, the option stay-alone spares"
+          + " you this step. If it has, restart this node with another one as its seed";
+    }
     List<NodeId> lost = guard.settled() ? List.of() : guard.blankMajority(last());
     return lost.isEmpty()
         ? null

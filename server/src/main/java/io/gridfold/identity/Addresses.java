@@ -90,7 +90,7 @@ final class Addresses {
     return logged == null ? context.map() : logged;
   }
 
-  boolean recognisesAny() {
+  private boolean recognisesAny() {
     List<NodeInfo> remembered =
         newest().nodes().stream().filter(node -> !node.address().isEmpty()).toList();
     if (remembered.isEmpty()

@@ -25,14 +25,21 @@ final class Growth {
 
   private final Context context;
   private final List<String> seeds;
+  private final boolean staysAlone;
   private final Notices notices;
   private final Consensus consensus;
   private final Map<String, NodeId> names = new HashMap<>();
   private final Set<String> silent;
   private @Nullable List<NodeId> told;
 
-  Growth(Context context, Contacts contacts, Notices notices, Consensus consensus) {
+  Growth(
+      Context context,
+      Contacts contacts,
+      boolean staysAlone,
+      Notices notices,
+      Consensus consensus) {
     this.context = context;
+    this.staysAlone = staysAlone;
     this.notices = notices;
     this.consensus = consensus;
     seeds = contacts.seeds();
@@ -96,7 +103,11 @@ final class Growth {
     if (isAlone() && seeds.isEmpty()) {
       notices.raise(
           "Node %s waits to join: %s."
-              .formatted(joiner.id(), advice(context.self(), joiner.address())));
+              .formatted(
+                  joiner.id(),
+                  staysAlone
+                      ? context.self() + " has run with stay-alone, and so takes in no node, ever"
+                      : advice(context.self(), joiner.address())));
     }
   }
 

@@ -1,9 +1,9 @@
 package io.gridfold.identity;
 
+import io.gridfold.consensus.Group;
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.cut.Chain;
-import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.peer.Reply;
 import java.util.List;
 
@@ -35,13 +35,7 @@ public sealed interface IdentityMessage extends Message {
       implements IdentityMessage {}
 
   /** Asks one of several processes of a name for a sign of life. */
-  record WhoAreYou(long round, long clusterId) implements IdentityMessage {
-    /**
-     * For whoever is at a grown founder's address. That may be another cluster's node by now, which
-     * learns nothing from it.
-     */
-    public static final WhoAreYou TO_FOUNDER = new WhoAreYou(-1, 0);
-  }
+  record WhoAreYou(long round, long clusterId) implements IdentityMessage {}
 
   /**
    * Answers {@link WhoAreYou}.
@@ -75,17 +69,10 @@ public sealed interface IdentityMessage extends Message {
   /**
    * The greeting of a node that has only its folder to go by.
    *
-   * @param voters as that folder's ledger has last registered them
-   * @param displaced it was given none of the addresses that its folder remembers, or its voucher
-   *     shows that the folder has run elsewhere
-   * @param host the name that was given for its machine, or else its host name
+   * @param incarnation the cut at which that folder's ledger has last registered the receiver, or 0
+   * @param process the receiver's process that it registered there
+   * @param group the newest members that it knows to be committed
    */
-  record FolderGreeting(Greeting greeting, List<NodeInfo> voters, boolean displaced, String host)
+  record FolderGreeting(Greeting greeting, long incarnation, long process, Group group)
       implements IdentityMessage {}
-
-  /** Asks a node whether its name was registered so from another folder, after its own ends. */
-  record AskFolder(NodeInfo registration) implements IdentityMessage {}
-
-  /** Answers {@link AskFolder}. */
-  record TellFolder(NodeInfo registration, boolean foreign) implements IdentityMessage {}
 }

@@ -2,16 +2,15 @@ package io.gridfold.identity;
 
 import io.gridfold.consensus.Consensus;
 import io.gridfold.consensus.ConsensusMessage;
+import io.gridfold.consensus.Group;
 import io.gridfold.env.Message;
 import io.gridfold.env.Network;
 import io.gridfold.env.NodeId;
 import io.gridfold.identity.IdentityMessage.AskCluster;
-import io.gridfold.identity.IdentityMessage.AskFolder;
 import io.gridfold.identity.IdentityMessage.FolderGreeting;
 import io.gridfold.identity.IdentityMessage.Greeting;
 import io.gridfold.identity.IdentityMessage.NameInUse;
 import io.gridfold.identity.IdentityMessage.TellCluster;
-import io.gridfold.identity.IdentityMessage.TellFolder;
 import io.gridfold.identity.IdentityMessage.ThisIs;
 import io.gridfold.identity.IdentityMessage.Whereabouts;
 import io.gridfold.identity.IdentityMessage.WhoAreYou;
@@ -37,16 +36,16 @@ public final class PeerGate {
    *
    * @param clusterId 0 if it names none
    * @param map the one at the end of its own log, which is at {@code cut}
+   * @param group the members that this log knows to be committed
    * @param stamps those beside that log
-   * @param ranOnAnotherMachine whether the voucher shows that its last start was not made here
    */
   public record Remembered(
       long clusterId,
       List<Start> starts,
       long cut,
       ClusterMap map,
-      Set<Long> stamps,
-      boolean ranOnAnotherMachine) {}
+      Group group,
+      Set<Long> stamps) {}
 
   private final Context context;
   private final Contacts contacts;
@@ -70,9 +69,8 @@ public final class PeerGate {
       Context context,
       Contacts contacts,
       String address,
-      String host,
       Remembered remembered,
-      List<NodeId> absent,
+      boolean staysAlone,
       Function<BiConsumer<NodeId, ConsensusMessage>, Consensus> raft) {
     this.context = context;
     this.contacts = contacts;
@@ -80,12 +78,12 @@ public final class PeerGate {
     cluster = new OwnCluster(context, notices, remembered.clusterId());
     name = new OwnName(context, cluster, notices, address);
     addresses = new Addresses(context, contacts, address, remembered);
-    trials = new TrialWatch(context, addresses, host, remembered, absent);
+    trials = new TrialWatch(context, addresses, remembered, () -> consensus().known());
     fence = new RaftFence(context, cluster, name, remembered.starts(), trials::wrap, raft);
     sightings = new Sightings(context, contacts, cluster, name, addresses, fence::members);
     holders = new NameHolders(context, cluster, this::fromHolder, fence::onHolder);
     founding = new Founding(context, contacts, cluster, fence.consensus);
-    growth = new Growth(context, contacts, notices, fence.consensus);
+    growth = new Growth(context, contacts, staysAlone, notices, fence.consensus);
     context.view().onAdvance(name::onAdvance);
     context.view().onAdvance(cluster::onAdvance);
     context.view().onAdvance(addresses::onAdvance);
@@ -113,11 +111,6 @@ public final class PeerGate {
   private void receive(NodeId from, long process, Message message) {
     switch (message) {
       case WhoAreYou ask -> name.onAsk(from, process, ask);
-      case ThisIs answer when answer.round() == WhoAreYou.TO_FOUNDER.round() -> {
-        if (answer.clusterId() == cluster.id()) {
-          roles.receive(from, process, answer);
-        }
-      }
       case ThisIs answer -> holders.onAnswer(from, process, answer);
       case NameInUse news -> name.onNameInUse(news);
       case AskCluster ask -> context.env().network().send(from, process, founding.answer(ask));
@@ -151,8 +144,6 @@ public final class PeerGate {
         fence.onGreeting(from, process, greeting);
       }
       case FolderGreeting offer -> onFolderGreeting(from, process, offer);
-      case AskFolder ask -> trials.onAsk(from, ask);
-      case TellFolder tell -> trials.onTell(tell);
       default -> {
         if (passes(from, message)) {
           if (message instanceof Join join) {
@@ -170,7 +161,7 @@ public final class PeerGate {
         || context.view().furthestChain().partsFrom(greeting.chain())
         || !trials.keepsOut(from, offer)) {
       fromHolder(from, process, greeting);
-    } else if (!offer.displaced()) {
+    } else {
       // Its folder may as well be the only new one, so the others must not go on without it.
       fence.onStarts(greeting);
     }
@@ -209,11 +200,6 @@ public final class PeerGate {
   /** Whether this node was given none of the addresses that its folder remembers. */
   public boolean isDisplaced() {
     return addresses.isDisplaced();
-  }
-
-  /** Whether a peer's ledger is known to have gone on in a trial, so that it counts for nothing. */
-  public boolean isOfATrial(NodeId peer) {
-    return trials.isOfATrial(peer);
   }
 
   /** Whether another running process has this node's name. */

@@ -8,27 +8,27 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A part of the {@link Voucher} that has one registration of a name, and the last processes that
+ * The part of the {@link Voucher} that has one registration of a name, and the last processes that
  * have started under it on this machine, the newest first.
  */
-public record LocalStarts(long incarnation, List<Long> processes) {
+record LocalStarts(long incarnation, List<Long> processes) {
   /** Null if the part is empty. */
-  public static @Nullable LocalStarts read(Voucher voucher, Part part) {
-    long[] left = voucher.read(part);
+  static @Nullable LocalStarts read(Voucher voucher) {
+    long[] left = voucher.read(Part.REGISTRATION);
     return left.length == 0
         ? null
         : new LocalStarts(left[0], Arrays.stream(left).skip(1).boxed().toList());
   }
 
   /** Whether a registration is later than this one, and of none of these processes. */
-  public boolean lacks(long laterIncarnation, long process) {
+  boolean lacks(long laterIncarnation, long process) {
     return laterIncarnation > incarnation && !processes.contains(process);
   }
 
   /** Writes these with one more process. */
-  public void writeWith(long process, Voucher voucher, Part part) {
+  void writeWith(long process, Voucher voucher) {
     voucher.write(
-        part,
+        Part.REGISTRATION,
         LongStream.concat(
                 LongStream.of(incarnation, process), processes.stream().mapToLong(Long::longValue))
             .limit(Voucher.MAX_NUMBERS)

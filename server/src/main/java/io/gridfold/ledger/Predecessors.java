@@ -14,8 +14,8 @@ final class Predecessors {
   /** It names this process at once, which may be registered and end before it learns of that. */
   Predecessors(Voucher voucher, long process) {
     this.voucher = voucher;
-    if (LocalStarts.read(voucher, Part.REGISTRATION) instanceof LocalStarts left) {
-      left.writeWith(process, voucher, Part.REGISTRATION);
+    if (LocalStarts.read(voucher) instanceof LocalStarts left) {
+      left.writeWith(process, voucher);
     }
   }
 
@@ -28,7 +28,7 @@ final class Predecessors {
   void see(long incarnation, long registered) {
     if (seen != incarnation) {
       seen = incarnation;
-      if (LocalStarts.read(voucher, Part.REGISTRATION) instanceof LocalStarts left
+      if (LocalStarts.read(voucher) instanceof LocalStarts left
           && left.lacks(incarnation, registered)) {
         voucher.erase(Part.REGISTRATION);
       }

@@ -16,13 +16,12 @@ import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.cut.LedgerView;
 import io.gridfold.ledger.cut.StoredLedger;
-import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.merge.MergeMessage;
 import io.gridfold.node.folder.FolderPart;
 import io.gridfold.node.folder.Identity;
-import io.gridfold.node.folder.LastStart;
 import io.gridfold.node.folder.SetAside;
 import io.gridfold.node.folder.Stamps;
+import io.gridfold.node.folder.StayAlone;
 import io.gridfold.peer.PeerMessage;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.tile.TileMessage;
@@ -49,7 +48,7 @@ public final class Node {
    */
   private static final int REREAD_SECONDS = 10;
 
-  private record Recalled(PeerGate.Remembered remembered, Stamps stamps) {}
+  private record Recalled(PeerGate.Remembered remembered, Stamps stamps, boolean staysAlone) {}
 
   private final Env env;
   private final NodeConfig config;
@@ -62,7 +61,14 @@ public final class Node {
     this.config = config;
     maker =
         recalled ->
-            new RunningNode(env, config, recalled.remembered, recalled.stamps, tuning, settings);
+            new RunningNode(
+                env,
+                config,
+                recalled.remembered,
+                recalled.stamps,
+                recalled.staysAlone,
+                tuning,
+                settings);
     service = new NodeService(env);
   }
 
@@ -146,26 +152,28 @@ public final class Node {
   private Recalled remember(StoredLog log) {
     var ledger = new StoredLedger(log);
     var stamps = new Stamps(env.disk());
-    LastStart last =
-        ledger.map().node(config.self()) instanceof NodeInfo own
-            ? new LastStart(own.incarnation(), own.bootNonce())
-            : new LastStart(0, 0);
+    boolean staysAlone =
+        StayAlone.settle(
+            env.disk(),
+            config.assurances().staysAlone(),
+            !config.contacts().seeds().isEmpty(),
+            log.group().voters().size() > 1 || ledger.map().nodes().size() > 1);
     return new Recalled(
         new PeerGate.Remembered(
             readClusterId(),
             Start.read(env.disk()),
             ledger.cut(),
             ledger.map(),
-            stamps.of(FolderPart.LEDGER),
-            last.enlist(env.voucher(), env.network().process())),
-        stamps);
+            log.group(),
+            stamps.of(FolderPart.LEDGER)),
+        stamps,
+        staysAlone);
   }
 
   private long readClusterId() {
     // An earlier process may have ended between renaming the small files and syncing their names.
     env.disk().syncFolder("");
-    Identity identity = Identity.read(env.disk());
-    return identity == null ? 0 : identity.clusterId();
+    return Identity.clusterIdOn(env.disk());
   }
 
   /**

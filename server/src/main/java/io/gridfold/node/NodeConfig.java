@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param zone empty if none
  * @param kernel null if the machine's name was given
  * @param share null if it is not known
- * @param absent ledger members that an operator has declared lost
  */
 public record NodeConfig(
     NodeId self,
@@ -26,4 +25,9 @@ public record NodeConfig(
     int cores,
     NodeInfo.@Nullable MachineShare share,
     Contacts contacts,
-    List<NodeId> absent) {}
+    Assurances assurances) {
+  /** Whether its options name no other node. */
+  public boolean isLone() {
+    return contacts.all().equals(List.of(self));
+  }
+}

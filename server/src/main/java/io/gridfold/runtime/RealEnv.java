@@ -32,8 +32,19 @@ public final class RealEnv {
 
   private RealEnv() {}
 
-  /** Starts the threads and opens the peer port. */
-  public static Env start(Path folder, Scheduler scheduler, PeerSettings peers, Meters meters)
+  /**
+   * Starts the threads and opens the peer port.
+   *
+   * @param clusterId the one that the folder names, or 0
+   * @param lone whether the options name no other node
+   */
+  public static Env start(
+      Path folder,
+      long clusterId,
+      boolean lone,
+      Scheduler scheduler,
+      PeerSettings peers,
+      Meters meters)
       throws IOException {
     var main = new NettyLoop("main");
     var resolver = new Pool("resolver", 2, () -> {}, meters);
@@ -56,18 +67,20 @@ public final class RealEnv {
         scheduler.pools.io,
         network,
         new FileDisk(folder),
-        voucherOf(folder, FolderLock.owner(peers.self().toString(), peers.cluster())),
+        voucherOf(folder, clusterId, lone, peers),
         new SplittableRandom(new SecureRandom().nextLong()),
         InstantSource.system(),
         meters,
         scheduler.queryLoops());
   }
 
-  private static Voucher voucherOf(Path folder, String owner) throws IOException {
-    Voucher voucher = VoucherFile.of(folder, owner);
+  private static Voucher voucherOf(Path folder, long clusterId, boolean lone, PeerSettings peers)
+      throws IOException {
+    String owner = FolderLock.owner(peers.self().toString(), peers.cluster());
+    Voucher voucher = VoucherFile.of(folder, owner, peers.advertised(), lone);
     if (System.getProperty("gridfold.cache") instanceof String cache) {
-      var copy = new VoucherCopy(voucher, Path.of(cache), folder, owner);
-      copy.load();
+      var copy = new VoucherCopy(voucher, Path.of(cache), folder, owner, peers.advertised());
+      copy.load(clusterId);
       new NettyLoop("voucher").every(COPY_VOUCHER_NANOS, copy::save);
       return copy;
     }

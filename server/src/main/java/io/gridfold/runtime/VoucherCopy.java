@@ -14,17 +14,15 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What outlasts a reboot of a {@link Voucher}: the cluster that a folder last served, how far its
- * log had got some seconds ago, and its last starts. It lies on the machine's own disk, so it shows
- * a data volume that is missing or has gone back. It may be old or gone itself, so it never proves
- * a folder new, and no failure of it stops the node. Any thread may call it.
+ * What outlasts a reboot of a {@link Voucher}: the cluster that a folder last served, and how far
+ * its log had got some seconds ago. It lies on the machine's own disk, so it shows a data volume
+ * that is missing or has gone back. It may be old or gone itself, so it never proves a folder new,
+ * and no failure of it stops the node. Any thread may call it.
  */
 final class VoucherCopy implements Voucher {
   private static final Logger LOG = LoggerFactory.getLogger(VoucherCopy.class);
@@ -32,32 +30,50 @@ final class VoucherCopy implements Voucher {
   /** How long a volume may stay unmounted. */
   private static final Duration KEPT_UNUSED = Duration.ofDays(90);
 
-  /** Ends the name of a second file, which each start writes before it can be registered. */
-  private static final String STARTS = ".starts";
-
   private final Voucher voucher;
   private final Path folder;
+  private final String stem;
   private final String name;
-  private final Map<String, long[]> saved = new HashMap<>();
+  private long[] saved = {};
   private boolean warned;
 
-  VoucherCopy(Voucher voucher, Path cache, Path dataFolder, String owner) {
+  VoucherCopy(Voucher voucher, Path cache, Path dataFolder, String owner, String address) {
     this.voucher = voucher;
     folder = cache.resolve("vouchers");
-    name = VoucherFile.nameOf(dataFolder) + "-" + Integer.toHexString(owner.hashCode());
+    stem = VoucherFile.nameOf(dataFolder) + VoucherFile.suffixOf(owner);
+    name = stem + VoucherFile.suffixOf(address);
   }
 
-  /** Gives an erased voucher the state in which a start that never served would have left it. */
-  synchronized void load() {
+  /**
+   * Gives an erased voucher the state in which a start that never served would have left it.
+   *
+   * @param clusterId the one that the data folder names, or 0
+   */
+  synchronized void load(long clusterId) {
+    if (!Files.exists(folder.resolve(name))) {
+      takeOverFromAnotherAddress(clusterId);
+    }
     long[] served = readFile(name);
     if (voucher.read(Part.CLUSTER).length == 0 && !voucher.wasElsewhere() && served.length > 0) {
       voucher.write(Part.SERVED_LOG, logOf(served));
       voucher.write(Part.CLUSTER, served[0], served[0]);
     }
-    if (voucher.read(Part.STARTS).length == 0) {
-      voucher.write(Part.STARTS, readFile(name + STARTS));
-    }
     sweep();
+  }
+
+  /** The same path and name may be those of another cluster's node, in a container beside this. */
+  private void takeOverFromAnotherAddress(long clusterId) {
+    try (var paths = Files.newDirectoryStream(folder, stem + "*")) {
+      for (Path path : paths) {
+        long[] served = readFile(path.getFileName().toString());
+        if (served.length > 0 && served[0] == clusterId) {
+          Files.move(path, folder.resolve(name));
+          return;
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("Could not search {}, as before its first use", folder, e);
+    }
   }
 
   private static long[] logOf(long[] served) {
@@ -83,7 +99,7 @@ final class VoucherCopy implements Voucher {
     Instant old = Instant.now().minus(KEPT_UNUSED);
     try (var paths = Files.newDirectoryStream(folder)) {
       for (Path path : paths) {
-        if (!path.getFileName().toString().startsWith(name)
+        if (!path.getFileName().toString().equals(name)
             && Files.getLastModifiedTime(path).toInstant().isBefore(old)) {
           Files.delete(path);
         }
@@ -97,46 +113,30 @@ final class VoucherCopy implements Voucher {
   synchronized void save() {
     long[] cluster = voucher.read(Part.CLUSTER);
     if (cluster.length == 1) {
-      writeFile(
-          name, LongStream.concat(LongStream.of(cluster), LongStream.of(voucher.read(Part.LOG))));
-      copyStarts();
+      writeFile(LongStream.concat(LongStream.of(cluster), LongStream.of(voucher.read(Part.LOG))));
     }
   }
 
-  @Override
-  public synchronized void copyStarts() {
-    if (!writeFile(name + STARTS, LongStream.of(voucher.read(Part.STARTS)))) {
-      // Without this start in it, the file would call the folder another machine's.
-      deleteFile(name + STARTS);
-    }
-  }
-
-  /** Says whether the file now has the numbers. */
-  private boolean writeFile(String file, LongStream contents) {
+  private void writeFile(LongStream contents) {
     long[] numbers = contents.toArray();
     var body = ByteBuffer.allocate(numbers.length * Long.BYTES);
     body.asLongBuffer().put(numbers);
     try {
-      if (Arrays.equals(saved.get(file), numbers) && Files.exists(folder.resolve(file))) {
-        Files.setLastModifiedTime(folder.resolve(file), FileTime.from(Instant.now()));
-      } else if (CheckedFile.write(new FileDisk(folder), file, body.array())) {
-        saved.put(file, numbers);
+      if (Arrays.equals(saved, numbers) && Files.exists(folder.resolve(name))) {
+        Files.setLastModifiedTime(folder.resolve(name), FileTime.from(Instant.now()));
+      } else if (CheckedFile.write(new FileDisk(folder), name, body.array())) {
+        saved = numbers;
       }
     } catch (IOException | UncheckedIOException | DamagedFileException | DiskFullException e) {
       warn(e);
     }
-    return Arrays.equals(saved.get(file), numbers);
   }
 
   @Override
   public synchronized void forgetServedLog() {
     voucher.forgetServedLog();
-    deleteFile(name);
-  }
-
-  private void deleteFile(String file) {
     try {
-      if (Files.deleteIfExists(folder.resolve(file))) {
+      if (Files.deleteIfExists(folder.resolve(name))) {
         new FileDisk(folder).syncFolder("");
       }
     } catch (IOException | UncheckedIOException | DamagedFileException | DiskFullException e) {

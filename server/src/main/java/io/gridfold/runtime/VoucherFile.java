@@ -22,14 +22,17 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A {@link Voucher} in a locked file on a tmpfs, in a folder that only this user can enter. Its
  * name is the SHA-256 of the data folder's absolute path, so a folder that is put back meets it,
- * and a copy elsewhere does not. It has a slot for each part: a count, the numbers and a CRC-32C. A
- * label follows, whose last line is that path, and a file with another label counts as empty.
+ * and a copy elsewhere does not. Containers may have one path for two folders, so a node that finds
+ * that file in use has one of its own until the reboot, with a suffix for its name and address. It
+ * has a slot for each part: a count, the numbers and a CRC-32C. A label follows, whose last line is
+ * that path, and a file with another label counts as empty.
  */
 public final class VoucherFile implements Voucher, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(VoucherFile.class);
@@ -68,18 +71,29 @@ public final class VoucherFile implements Voucher, Closeable {
     this.file = file;
   }
 
-  /** The voucher of a data folder. If none can be kept, each start is like one after a reboot. */
-  static Voucher of(Path dataFolder, String owner) throws IOException {
-    return of(memory(), dataFolder, owner);
+  /**
+   * The voucher of a data folder. If none can be kept, each start of a member is like one after a
+   * reboot. A lone node would refuse its second start, so it refuses its first.
+   */
+  static Voucher of(Path dataFolder, String owner, String address, boolean lone)
+      throws IOException {
+    return of(memory(), dataFolder, owner, address, lone);
   }
 
-  static Voucher of(Path memory, Path dataFolder, String owner) throws IOException {
+  static Voucher of(Path memory, Path dataFolder, String owner, String address, boolean lone)
+      throws IOException {
     Voucher voucher;
     String place;
     try {
-      voucher = open(memory, dataFolder, owner);
+      voucher = open(memory, dataFolder, owner, address);
       place = VoucherPlace.of(ownFolder(memory));
     } catch (IOException e) {
+      if (lone) {
+        throw new IllegalArgumentException(
+            "a lone node needs a voucher, and can keep none in %s (%s). Set RUNTIME_DIRECTORY to a folder on a tmpfs that its user may write to"
+                .formatted(memory, e),
+            e);
+      }
       LOG.warn(
           "This node can keep no voucher, so its next start will count as a reboot: {}. Set"
               + " RUNTIME_DIRECTORY to a folder of its own on a tmpfs.",
@@ -97,7 +111,8 @@ public final class VoucherFile implements Voucher, Closeable {
     Files.deleteIfExists(ownFolder(memory()).resolve(nameOf(dataFolder)));
   }
 
-  static VoucherFile open(Path memory, Path dataFolder, String owner) throws IOException {
+  static VoucherFile open(Path memory, Path dataFolder, String owner, String address)
+      throws IOException {
     if (!Set.of("tmpfs", "ramfs").contains(Files.getFileStore(memory).type())) {
       throw new IOException(memory + " is not in memory");
     }
@@ -106,11 +121,28 @@ public final class VoucherFile implements Voucher, Closeable {
     String label =
         "%d %s %s\n%s"
             .formatted(FORMAT_VERSION, Files.readString(BOOT_ID).strip(), owner, whole(dataFolder));
-    Path path = folder.resolve(nameOf(dataFolder));
+    Path own = folder.resolve(nameOf(dataFolder) + suffixOf(owner + " " + address));
+    if (!Files.exists(own)
+        && lock(folder.resolve(nameOf(dataFolder)), label) instanceof VoucherFile usual) {
+      return usual;
+    }
+    if (lock(own, label) instanceof VoucherFile second) {
+      return second;
+    }
+    throw new IOException(own + " is in use by another Gridfold process");
+  }
+
+  static String suffixOf(String text) {
+    return "-" + Integer.toHexString(text.hashCode());
+  }
+
+  /** Null if it is in use. */
+  private static @Nullable VoucherFile lock(Path path, String label) throws IOException {
     var file = new RandomAccessFile(path.toFile(), "rw");
     try {
       if (!lock(file)) {
-        throw new IOException(path + " is in use by another Gridfold process");
+        file.close();
+        return null;
       }
       if (!labelOf(file).equals(label)) {
         // This takes all the room at once, so no later write can lack it.

@@ -82,7 +82,8 @@ class FailedElectionTest implements Loop, Consensus.Machine {
             Meters.NONE,
             null);
     var options =
-        new Consensus.Options(NODES.getFirst(), NODES, 300 * Tuning.MILLIS, 20, List.of());
+        new Consensus.Options(
+            NODES.getFirst(), NODES, 300 * Tuning.MILLIS, 20, List.of(), false, Long.MAX_VALUE);
     consensus = Consensus.start(env, options, this, this::answer);
     consensus.found();
   }

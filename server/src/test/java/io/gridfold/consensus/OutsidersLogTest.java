@@ -75,7 +75,9 @@ class OutsidersLogTest implements Loop {
             null,
             Meters.NONE,
             null);
-    var options = new Consensus.Options(new NodeId("e"), FOUNDERS, Tuning.SECONDS, 20, List.of());
+    var options =
+        new Consensus.Options(
+            new NodeId("e"), FOUNDERS, Tuning.SECONDS, 20, List.of(), false, Long.MAX_VALUE);
     return Consensus.start(env, options, null, (_, _) -> {});
   }
 

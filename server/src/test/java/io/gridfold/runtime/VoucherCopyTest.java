@@ -47,18 +47,17 @@ class VoucherCopyTest {
   @Test
   void anOperatorsWordEndsTheCopyAtOnce() {
     serve();
-    new VoucherCopy(Voucher.onHeap(), cache, Path.of("data"), "a").forgetServedLog();
+    new VoucherCopy(Voucher.onHeap(), cache, Path.of("data"), "a", "here").forgetServedLog();
     assertArrayEquals(new long[0], afterReboot("a").read(Part.SERVED_LOG));
   }
 
   @Test
-  void theStartsComeBackThoughNoneHasServed() {
-    var copy = new VoucherCopy(Voucher.onHeap(), cache, Path.of("data"), "a");
-    copy.write(Part.STARTS, 1, 2, 3);
-    copy.copyStarts();
-    Voucher next = afterReboot("a");
-    assertArrayEquals(new long[] {1, 2, 3}, next.read(Part.STARTS));
-    assertArrayEquals(new long[0], next.read(Part.CLUSTER));
+  void itFollowsItsNodeToAnotherAddressButReachesNoOtherClustersNamesake() {
+    serve();
+    assertArrayEquals(new long[0], afterReboot("a", "staging", 0).read(Part.CLUSTER));
+    assertArrayEquals(new long[0], afterReboot("a", "staging", 8).read(Part.CLUSTER));
+    assertArrayEquals(new long[] {7}, afterReboot("a").read(Part.SERVED_LOG));
+    assertArrayEquals(new long[] {7}, afterReboot("a", "moved", 7).read(Part.SERVED_LOG));
   }
 
   private void serve() {
@@ -66,12 +65,16 @@ class VoucherCopyTest {
     for (Part part : Part.values()) {
       voucher.write(part, 7);
     }
-    new VoucherCopy(voucher, cache, Path.of("data"), "a").save();
+    new VoucherCopy(voucher, cache, Path.of("data"), "a", "here").save();
   }
 
   private Voucher afterReboot(String owner) {
+    return afterReboot(owner, "here", 0);
+  }
+
+  private Voucher afterReboot(String owner, String address, long foldersCluster) {
     Voucher voucher = Voucher.onHeap();
-    new VoucherCopy(voucher, cache, Path.of("data"), owner).load();
+    new VoucherCopy(voucher, cache, Path.of("data"), owner, address).load(foldersCluster);
     return voucher;
   }
 }

@@ -2,6 +2,7 @@ package io.gridfold.runtime;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -58,16 +59,33 @@ class VoucherFileTest {
     leave(data);
     assertEquals(0, numbersLeft(data.resolve("copy")));
     assertEquals(1, numbersLeft(data));
-    try (var other = VoucherFile.open(memory, data, "b")) {
+    try (var other = VoucherFile.open(memory, data, "b", "here")) {
       assertEquals(0, other.read(Part.LOG).length);
     }
   }
 
   @Test
-  void oneThatIsInUseIsRefused() throws IOException {
-    try (var _ = open(data)) {
-      assertRefused("in use");
+  void twoContainersWithOnePathEachKeepTheirOwn() throws IOException {
+    try (var staging = VoucherFile.open(memory, data, "a", "staging")) {
+      staging.write(Part.LOG, 8, 8);
+      leave(data);
+      assertEquals(1, numbersLeft(data));
     }
+    assertEquals(1, numbersLeft(data));
+    try (var staging = VoucherFile.open(memory, data, "a", "staging")) {
+      assertArrayEquals(new long[] {8, 8}, staging.read(Part.LOG));
+    }
+  }
+
+  @Test
+  void aLoneNodeDoesNotStartWithoutOne() throws IOException {
+    Path missing = memory.resolve("missing");
+    var refusal =
+        assertThrows(
+            IllegalArgumentException.class, () -> VoucherFile.of(missing, data, "a", "here", true));
+    assertTrue(refusal.getMessage().contains("can keep none in " + missing), refusal.getMessage());
+    assertFalse(Files.exists(data.resolve("voucher-place")), "the next start would miss a voucher");
+    assertEquals(0, VoucherFile.of(missing, data, "a", "here", false).read(Part.LOG).length);
   }
 
   @Test
@@ -88,7 +106,8 @@ class VoucherFileTest {
   @Test
   void aFolderThatIsNotInMemoryIsRefused() {
     var refusal =
-        assertThrows(IOException.class, () -> VoucherFile.open(Path.of("/proc"), data, "a"));
+        assertThrows(
+            IOException.class, () -> VoucherFile.open(Path.of("/proc"), data, "a", "here"));
     assertEquals("/proc is not in memory", refusal.getMessage());
   }
 
@@ -127,7 +146,7 @@ class VoucherFileTest {
   }
 
   private VoucherFile open(Path folder) throws IOException {
-    return VoucherFile.open(memory, folder, "a");
+    return VoucherFile.open(memory, folder, "a", "here");
   }
 
   private void leave(Path folder) throws IOException {

@@ -27,7 +27,7 @@ public final class FencedRaft {
             cluster,
             new OwnName(context, cluster, notices, ""),
             Start.read(env.disk()),
-            greeting -> greeting,
+            (_, greeting) -> greeting,
             send -> Consensus.start(env, options, machine, send));
     env.network()
         .listen((from, process, message) -> {

@@ -14,6 +14,7 @@ import io.gridfold.env.Voucher;
 import io.gridfold.identity.Contacts;
 import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.FeatureLevel;
+import io.gridfold.node.Assurances;
 import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.reading.Box;
@@ -115,11 +116,22 @@ class EarlierReleasesTrialTest {
   private void start(Host host) {
     var contacts = new Contacts(Map.of(NAME, host.address()), List.of());
     var config =
-        new NodeConfig(NAME, host.address(), "", "fixture", null, "", 2, null, contacts, List.of());
+        new NodeConfig(
+            NAME,
+            host.address(),
+            "",
+            "fixture",
+            null,
+            "",
+            2,
+            null,
+            contacts,
+            new Assurances(List.of(), true, false));
     Settings settings = Settings.standard(32 << 20);
     host.start(env -> {
-      voucher = new VoucherCopy(env.voucher(), caches.resolve(host.toString()), FOLDER, "a");
-      voucher.load();
+      voucher =
+          new VoucherCopy(env.voucher(), caches.resolve(host.toString()), FOLDER, "a", "here");
+      voucher.load(0);
       var node = new Node(with(env, voucher), config, settings.tuning(), settings.store());
       node.start(view -> map = view.map());
       service = node.service();

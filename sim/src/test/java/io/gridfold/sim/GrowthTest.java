@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.control.health.ControlMessage.TellSeen;
-import io.gridfold.identity.IdentityMessage.WhoAreYou;
-import io.gridfold.ledger.LedgerMessage.Entries;
+import io.gridfold.node.Assurances;
 import io.gridfold.sim.cluster.Growing;
+import io.gridfold.sim.cluster.LoneFounder;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.SimDisk;
 import java.util.ArrayList;
@@ -142,31 +142,13 @@ final class GrowthTest {
   }
 
   /**
-   * Its options are as old as its folder, so it has nobody to ask. Without the voters' calls it
-   * begins a fork, and then only the entries that they pass on can tell it.
+   * Its options are as old as its folder, and an operator has vouched for it in error. It begins a
+   * fork, and then only the entries that the voters pass on can tell it.
    */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aWholeMachineFromBeforeTheGrowthStopsAnsweringOnceTheOthersReachIt(boolean called) {
+  @Test
+  void aWholeMachineFromBeforeTheGrowthStopsAnsweringOnceTheOthersReachIt() {
     List<Member> joiners = grow();
-    write();
-    // A voter that still has the earlier process as a follower sends such a message.
-    var entries = new Entries(0, scene.status().cut() + 1, List.of());
-    scene
-        .world
-        .network()
-        .setWrapper(
-            (_, message) -> !called && message.equals(WhoAreYou.TO_FOUNDER) ? entries : message);
-    scene.rig.cluster().unwatch(founder);
-    var stops = new ArrayList<String>();
-    founder.host().disk().allowStops(stops::add);
-    founder.setSeeds(List.of());
-    putBack(whileAlone, true);
-    if (!called) {
-      scene.world.network().isolate(List.of(founder.host()));
-      scene.world.runFor(10 * SECONDS);
-      scene.world.network().heal();
-    }
+    List<String> stops = startAForkAndReachIt();
     scene.world.runFor(5 * SECONDS);
     assertRefuse(List.of(founder));
     assertTrue(stops.toString().contains("lost its newest entries"), stops::toString);
@@ -175,16 +157,25 @@ final class GrowthTest {
     scene.rig.history().check();
   }
 
-  /** Nothing else in its folder shows what they told it. */
-  @Test
-  void itStaysStoppedThoughTheyNeverReachItAgain() {
-    grow();
+  private List<String> startAForkAndReachIt() {
     write();
     var stops = new ArrayList<String>();
     scene.rig.cluster().unwatch(founder);
     founder.host().disk().allowStops(stops::add);
     founder.setSeeds(List.of());
+    founder.assure(new Assurances(List.of(), true, false));
     putBack(whileAlone, true);
+    scene.world.network().isolate(List.of(founder.host()));
+    scene.world.runFor(10 * SECONDS);
+    scene.world.network().heal();
+    return stops;
+  }
+
+  /** Nothing else in its folder shows what they told it. */
+  @Test
+  void itStaysStoppedThoughTheyNeverReachItAgain() {
+    grow();
+    List<String> stops = startAForkAndReachIt();
     assertTrue(scene.world.runUntil(() -> !stops.isEmpty(), 20 * SECONDS));
     scene.world.network().isolate(List.of(founder.host()));
     assertRefuse(List.of(founder));
@@ -192,7 +183,7 @@ final class GrowthTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void itAnswersNothingBeforeThatEitherThoughTheyHaveForgottenIt(boolean forgotten) {
+  void anImageWithNoSeedsAnswersNothingOfItsOwnAndCatchesUp(boolean forgotten) {
     List<Member> joiners = grow();
     join("m3");
     scene.rig.health().await();
@@ -202,36 +193,91 @@ final class GrowthTest {
     if (forgotten) {
       assertTrue(scene.world.runUntil(() -> scene.status().nodes().size() == 3, 1_000 * SECONDS));
     }
-    var stops = new ArrayList<String>();
-    scene.rig.cluster().unwatch(founder);
-    founder.host().disk().allowStops(stops::add);
     founder.setSeeds(List.of());
     putBack(whileAlone, true);
-    // Its peers take a while to dial the new machine.
     scene.world.network().isolate(List.of(founder.host()));
     scene.rig.cluster().release(founder);
-    assertTrue(scene.world.runUntil(() -> founder.service().isPresent(), 10 * SECONDS));
-    scene.world.after(3 * SECONDS, scene.world.network()::heal);
+    scene.world.runFor(SECONDS);
     assertRefuse(List.of(founder));
-    assertTrue(stops.getFirst().contains("lost its newest entries"), stops::toString);
-    joiners.forEach(scene::export);
-    scene.rig.history().check();
+    scene.world.network().heal();
+    if (forgotten) {
+      assertRefuse(List.of(founder));
+      founder.setSeeds(joiners);
+      founder.host().crash();
+    }
+    scene.export(founder);
+    scene.finish();
   }
 
-  /** So it is at another address, or if the cluster forgot it before it kept that address. */
+  /** The voucher that its first start leaves must not pass for one that has counted. */
   @Test
-  @ExpectedToFail("it serves")
   void norDoesItServeIfNoCallReachesIt() {
     grow();
     write();
-    scene.rig.cluster().unwatch(founder);
     founder.setSeeds(List.of());
-    scene
-        .world
-        .network()
-        .setFilter((from, to, _) -> from.equals(founder.host()) == to.equals(founder.host()));
+    scene.world.network().isolate(List.of(founder.host()));
     putBack(whileAlone, true);
-    assertFalse(scene.world.runUntil(founder::isReady, 20 * SECONDS), "it serves");
+    for (int start = 0; start < 3; start++) {
+      assertFalse(scene.world.runUntil(founder::isReady, 20 * SECONDS), "it serves");
+      assertSays(founder, LoneFounder.QUESTION);
+      founder.host().crash();
+    }
+  }
+
+  @Test
+  void aLoneNodeAsksAfterEachRebootButAfterNoRestart() {
+    scene.rig.cluster().loneFounder().leave();
+    for (int reboot = 0; reboot < 2; reboot++) {
+      founder.host().losePower();
+      assertFalse(scene.world.runUntil(founder::isReady, 20 * SECONDS));
+      assertSays(founder, LoneFounder.QUESTION);
+      founder.trustFolder();
+      assertTrue(scene.world.runUntil(founder::isReady, 5 * SECONDS));
+      for (int step = 1; step < 40; step += 2) {
+        founder.host().crash();
+        founder.host().crashAtDiskCall(step, false);
+        scene.world.runFor(2 * SECONDS);
+        founder.host().disarm();
+        write();
+      }
+    }
+    scene.export(founder);
+  }
+
+  @Test
+  void oneThatStaysAloneNeverAsksAndNeverGrows() {
+    scene.rig.cluster().loneFounder().leave();
+    for (boolean given : List.of(true, false)) {
+      founder.assure(new Assurances(List.of(), false, given));
+      founder.host().losePower();
+      write();
+    }
+    List<Member> joiners = List.of(join("m1"));
+    scene
+        .rig
+        .health()
+        .await(() -> scene.rig.health().warns("has run with stay-alone"), "no warning");
+    founder.setSeeds(joiners);
+    assertStopsWith("can never grow");
+    founder.setSeeds(List.of());
+    scene.export(founder);
+  }
+
+  @Test
+  void aFounderThatHasGrownRefusesToStayAlone() {
+    grow();
+    founder.assure(new Assurances(List.of(), false, true));
+    assertStopsWith("has other nodes");
+    founder.assure(Assurances.NONE);
+    scene.finish();
+  }
+
+  private void assertStopsWith(String words) {
+    var stops = new ArrayList<String>();
+    founder.host().disk().allowStops(stops::add);
+    founder.host().crash();
+    assertFalse(scene.world.runUntil(founder::isReady, 10 * SECONDS));
+    assertTrue(stops.getFirst().contains(words), stops::toString);
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.intake.IntakeMessage.FetchedChunks;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
+import io.gridfold.node.Assurances;
 import io.gridfold.sim.cluster.Health;
 import io.gridfold.sim.cluster.Member;
 import java.util.ArrayList;
@@ -101,6 +102,46 @@ final class KnownOutagesTest {
     stop(third);
     other.host().reboot();
     assertServes(leader);
+  }
+
+  @Test
+  void withTrustedDisksTwoServeAfterAPowerCutThatTheThirdDoesNotOutlive() {
+    scene.write(leader, scene.newReadings(20));
+    trustDisksAndLoseTheThird();
+    assertServes(leader);
+    scene.write(other, scene.newReadings(5));
+    scene.finish();
+  }
+
+  /** The last write is only on the lost member, once the harmed one has forgotten it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNoEmptyOrDamagedLogIsTrusted(boolean emptied) {
+    scene.world.network().isolate(List.of(leader.host()));
+    scene.write(other, scene.newReadings(5));
+    trustDisksAndLoseTheThird();
+    scene.world.network().heal();
+    if (emptied) {
+      other.host().disk().wipe();
+    } else {
+      other
+          .host()
+          .disk()
+          .flipBit("ledger/log", other.host().disk().sizeBytes("ledger/log") * 3 / 4);
+    }
+    for (int start = 0; start < 2; start++) {
+      assertFalse(scene.world.runUntil(leader::serves, 60 * SECONDS));
+      other.host().reboot();
+    }
+    scene.finish();
+  }
+
+  private void trustDisksAndLoseTheThird() {
+    scene.rig.cluster().holdDown(third);
+    for (Member node : scene.nodes()) {
+      node.assure(new Assurances(List.of(), true, false));
+      node.host().losePower();
+    }
   }
 
   @Test

@@ -58,7 +58,7 @@ class TwoFullDisksTest {
 
   /** Each letter is a machine, and names its zone. Capitals fill, and hold the tile if they can. */
   @ParameterizedTest
-  @ValueSource(strings = {"Abcbc", "ABcbc", "aBCab", "aBCaa"})
+  @ValueSource(strings = {"Abcbc", "ABcbc", "aBCab"})
   void aFullNodeIsNotKeptForItsZone(String zones) {
     scene = new Scene(Rig.start(new World(1), SETTINGS, 3, 3, machine -> zoneOf(zones, machine)));
     Member first = scene.nodes().getFirst();
@@ -84,6 +84,62 @@ class TwoFullDisksTest {
     full.forEach(host -> host.disk().makeRoom());
     scene.rig.health().await(() -> !scene.rig.health().warns("share a zone"), "zones stay shared");
     scene.finish();
+  }
+
+  /** The tile's replicas in the full zones are its only ones outside the first. */
+  @Test
+  void twoFullZonesRefuseWritesAndKeepTheirCopies() {
+    scene = new Scene(Rig.start(new World(1), SETTINGS, 3, 3, machine -> zoneOf("abcaa", machine)));
+    Member first = scene.nodes().getFirst();
+    List<Member> full = List.copyOf(scene.nodes().subList(1, 3));
+    scene.write(first, scene.newReadings(20));
+    scene.rig.cluster().join("m3", List.of(first.host().id()));
+    scene.rig.cluster().join("m4", List.of(first.host().id()));
+    scene.rig.health().await();
+    full.forEach(node -> node.host().disk().fill(RESERVE_BYTES / 2));
+    scene.feed(first, 15 * SECONDS);
+    assertRefusesWrites("the disk of node");
+    assertTrue(scene.replicas().stream().anyMatch(full::contains));
+    full.getLast().host().disk().makeRoom();
+    scene.world.runFor(5 * SECONDS);
+    assertTakesWrites(first);
+    full.getFirst().host().disk().makeRoom();
+    scene.finish();
+  }
+
+  /** The lost zone's node has been silent for long enough to be forgotten. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostZoneCountsUntilItIsDrained(boolean otherIsFull) {
+    scene = new Scene(Rig.start(new World(1), SETTINGS, 5, 5, machine -> zoneOf("abcaa", machine)));
+    Member gateway = scene.nodes().getFirst();
+    Member other = scene.nodes().get(1);
+    Member lost = scene.nodes().get(2);
+    scene.write(gateway, scene.newReadings(20));
+    scene.rig.cluster().remove(lost);
+    scene.world.runFor(12 * SETTINGS.tuning().giveUpNanos() + 30 * SECONDS);
+    assertTakesWrites(gateway);
+    if (otherIsFull) {
+      other.host().disk().fill(RESERVE_BYTES / 2);
+    } else {
+      scene.rig.cluster().remove(other);
+    }
+    scene.world.runFor(30 * SECONDS);
+    assertRefusesWrites(otherIsFull ? "the disk of node" : "a write must be stored in two zones");
+    scene.rig.insist("a drain", outcome -> scene.rig.client().drain(gateway, lost, outcome));
+    scene.world.runFor(5 * SECONDS);
+    assertTakesWrites(gateway);
+    scene.export(gateway);
+    assertTrue(scene.rig.history().check().exact() > 0);
+  }
+
+  private void assertRefusesWrites(String cause) {
+    var refusals = new TreeSet<String>();
+    long cut = scene.rig.history().highestCut();
+    writeFor(2, refusals);
+    assertEquals(cut, scene.rig.history().highestCut(), "a write is acknowledged");
+    assertEquals(1, refusals.size(), refusals::toString);
+    assertTrue(refusals.first().startsWith("OVERLOADED " + cause), refusals::toString);
   }
 
   /** Its tile is no longer written, so only the drain moves it. */
@@ -264,6 +320,12 @@ class TwoFullDisksTest {
   void writesGoOnThoughTwoOfThreeMembersLoseEveryByteAtOnce(long seed) {
     scene =
         new Scene(Rig.start(new World(seed), SETTINGS, 5, 5, machine -> zoneOf("abcaa", machine)));
+    // The leader keeps its room, and must be the second zone that has some.
+    for (scene.rig.health().await();
+        zoneOf("abcaa", leader().machine()).equals("a");
+        scene.rig.health().await()) {
+      leader().host().crash();
+    }
     Member gateway = takeEveryByteOfTwoOfThreeMembers();
     scene.write(gateway, scene.newReadings(1));
     // That is more than the room that they had kept would hold.
@@ -296,8 +358,12 @@ class TwoFullDisksTest {
     assertTrue(gateway.isReady(), "nothing is served");
   }
 
+  private Member leader() {
+    return scene.rig.health().inLedger("leader").getFirst();
+  }
+
   private Member takeEveryByteOfTwoOfThreeMembers() {
-    Member gateway = scene.rig.health().inLedger("leader").getFirst();
+    Member gateway = leader();
     scene.write(gateway, scene.newReadings(20));
     assertEquals(2, scene.rig.health().inLedger("member").size());
     scene.rig.health().inLedger("member").forEach(node -> keepAt(node.host(), 0));

@@ -77,6 +77,7 @@ final class VoucherTest {
     assertFalse(node(0).host().disk().paths().contains("ledger/trusted"));
   }
 
+  /** A lone node asks first, and the operator vouches for it. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void afterARebootOfAllTheOldFoldersPassForTheNewest(int nodes) {

@@ -99,6 +99,10 @@ record Layout(LocalOptions options, Path dir, int nodes, Identity identity) {
       IntStream.range(1, Math.min(3, nodes))
           .forEach(other -> command.addAll(List.of("--seed", HOST + ":" + peer(other))));
     }
+    if (nodes == 1) {
+      // Had this node grown into a cluster, the others' folders would lie beside its own.
+      command.add("--trust-disks");
+    }
     if (!options.cores.isEmpty()) {
       command.addAll(List.of("--cores", options.cores.get(node % options.cores.size())));
     }

@@ -4,6 +4,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.http.exchange.Origins;
 import io.gridfold.identity.Contacts;
 import io.gridfold.ledger.map.NodeInfo;
+import io.gridfold.node.Assurances;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.runtime.transport.HostPort;
 import java.io.IOException;
@@ -137,6 +138,29 @@ final class NodeOptions {
       description = "Do not wait for this ledger member, which is lost for good. May lose data.")
   List<String> absent = new ArrayList<>();
 
+  /**
+   * Lets two members of three serve again after a power cut that the third does not outlive, and a
+   * lone node after any reboot. It is off because a folder that has gone back can then answer
+   * wrongly, so set it only if no node is ever restored from an image. See
+   * journal/trusted-disks.md.
+   */
+  @Option(
+      names = "--trust-disks",
+      description =
+          "After a reboot, do without silent members. Never restore this node from an image.")
+  boolean trustsDisks;
+
+  /**
+   * Spares a lone node the operator's step after each reboot. It is off because the cluster can
+   * then never grow, so set it if one node is all you will need. See
+   * journal/a-lone-founder-asks.md.
+   */
+  @Option(
+      names = "--stay-alone",
+      description =
+          "A lone node starts by itself after a reboot, and can never grow into a cluster.")
+  boolean staysAlone;
+
   @Option(
       names = "--warm-up",
       paramLabel = "TIME",
@@ -162,6 +186,12 @@ final class NodeOptions {
     require(
         founders.size() != 2 && founders.size() <= 3,
         "--founders takes three nodes, or one for development, but got " + founders.size());
+    require(
+        !staysAlone
+            || (seeds.isEmpty()
+                && founders.size() == 1
+                && addresses(founders).containsKey(new NodeId(name))),
+        "--stay-alone is for a node that is its only founder, and has no --seed");
     require(port != peerPort, "--port and --peer-port must differ");
     require(!absent.contains(name), "--absent names other nodes, not this one");
     require(security == null || !insecure, "give --security or --insecure, not both");
@@ -217,7 +247,10 @@ final class NodeOptions {
         cores,
         readShare(memoryMib),
         new Contacts(addresses(founders), otherSeeds),
-        absent.stream().map(lost -> new NodeId(Names.check(lost.strip()))).toList());
+        new Assurances(
+            absent.stream().map(lost -> new NodeId(Names.check(lost.strip()))).toList(),
+            trustsDisks,
+            staysAlone));
   }
 
   /** The JVM's own count will not do, since the launcher lowers it for a small node. */

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.client.Gridfold;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
+import io.gridfold.node.Assurances;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,8 @@ class NodeOptionsTest {
         "--name a --dir d --seed h:1 --bind 0.0.0.0 --insecure | needs --advertise",
         "--name a --dir d --seed h:1 --insecure --security s | not both",
         "--name a --dir d --seed h:1 --absent a | not this one",
+        "--name a --dir d --founders a=h:1 --seed h:2 --stay-alone | its only founder",
+        "--name a --dir d --founders a=h:1,b=h:2,c=h:3 --stay-alone | its only founder",
         "--name a --dir d --seed h:1 --warm-up 5m | up to 40s",
         "--name a --dir d --seed h:1 --warm-up 5 | but got '5'"
       })
@@ -61,6 +64,13 @@ class NodeOptionsTest {
   @CsvSource({"--seed h:1, 40", "--seed h:1 --warm-up 9s, 9", "--seed h:1 --warm-up off, 0"})
   void aWarmUpLastsAsLongAsItIsTold(String line, long seconds) {
     assertEquals(seconds, options(line).warmUpTime().toSeconds());
+  }
+
+  @Test
+  void aFileMayGiveTheAssurances() throws IOException {
+    var options = withFile("name=a\ndir=d\nfounders=a=h:1\nstay-alone = true\ntrust-disks = false");
+    options.check();
+    assertEquals(new Assurances(List.of(), false, true), options.toNodeConfig(1, 512).assurances());
   }
 
   @Test

@@ -4,12 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.cli.fixture.ManualNodes;
 import io.gridfold.cli.fixture.TestCluster;
 import io.gridfold.runtime.Fatal;
+import io.gridfold.runtime.VoucherFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The voucher passes from one real process to the next. */
 class VoucherIT {
@@ -40,6 +43,55 @@ class VoucherIT {
       cluster.restart(0);
       assertEquals(5, cluster.totals(0, "speed").get("count").asLong());
     }
+  }
+
+  @Test
+  void afterARebootItWaitsForTheOperatorUnlessItStaysAlone() throws Exception {
+    try (var nodes = new ManualNodes(dir)) {
+      String founders = "--founders=a=" + nodes.address(0);
+      nodes.start(0, "a", "a", founders);
+      Gridfold.await(
+          "the founding", () -> nodes.send(0, "POST", "/v1/bootstrap", "").statusCode() == 200);
+      nodes.awaitReady(0);
+      nodes.kill(0);
+      VoucherFile.delete(dir.resolve("a"));
+      nodes.start(0, "a", "a", founders);
+      nodes.awaitUnready(0, "create the empty file ledger/trusted");
+      Files.createFile(dir.resolve("a/ledger/trusted"));
+      nodes.awaitReady(0);
+
+      nodes.kill(0);
+      VoucherFile.delete(dir.resolve("a"));
+      nodes.start(0, "a", "a", founders, "--stay-alone");
+      nodes.awaitReady(0);
+    }
+  }
+
+  @Test
+  void aLocalClusterOfOneNeedsNoSuchStep() throws Exception {
+    try (var cluster = TestCluster.start(dir.resolve("cluster"), 1)) {
+      cluster.write(0, "speed", new Readings().next(5));
+      cluster.reboot(0);
+      cluster.restart(0);
+      assertEquals(5, cluster.totals(0, "speed").get("count").asLong());
+    }
+  }
+
+  @Test
+  void theImageStartsNoNodeOnAFolderThatCannotHoldAVoucher() throws Exception {
+    String line =
+        Files.readAllLines(Path.of("../deploy/Containerfile")).stream()
+            .filter(each -> each.startsWith("ENTRYPOINT "))
+            .findAny()
+            .orElseThrow();
+    var command =
+        new ProcessBuilder(
+            JsonMapper.shared().readValue(line.substring(line.indexOf('[')), String[].class));
+    command.command().add("node");
+    command.environment().put("RUNTIME_DIRECTORY", "/proc");
+    var start = Gridfold.run(command, "");
+    assertEquals(2, start.status(), start.err());
+    assertTrue(start.err().contains("from a tmpfs of the host at /proc"), start.err());
   }
 
   /** Another folder in memory stands for the tmpfs of a new container. */

@@ -168,21 +168,6 @@ public final class LastHeartbeats {
     return freeBytes(node) < context.tuning().reserveBytes();
   }
 
-  /** The nodes that can store new readings, or could if they were up. */
-  public List<NodeId> stayingWithRoom() {
-    return context.map().nodes().stream()
-        .filter(node -> !node.isLeaving() && !isFull(node.id()))
-        .map(NodeInfo::id)
-        .toList();
-  }
-
-  /** Whether copies on these of a tile's replicas lie in one zone, though another is not full. */
-  public boolean needAnotherZone(List<NodeId> some, Tile tile) {
-    return context
-        .map()
-        .shareAZone(some, tile.replicas().stream().filter(node -> !isFull(node)).toList());
-  }
-
   /** Whether the node has lacked some of the buffer or the ledger for longer than a sync takes. */
   public boolean lacksItsShare(NodeId node) {
     return last(node) instanceof Heartbeat beat

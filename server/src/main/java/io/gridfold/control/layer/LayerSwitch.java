@@ -102,7 +102,7 @@ public final class LayerSwitch implements Policy {
     List<NodeId> passing = tile.replicas().stream().filter(test).toList();
     return context.map().isMajority(passing, tile.replicas())
         && context.map().isSpread(passing)
-        && !heartbeats.needAnotherZone(passing, tile);
+        && context.map().outlivesAZone(passing);
   }
 
   private void takeOver(Draft draft, List<Tile> planned) {

@@ -21,10 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the tiles that are being written off disks that are nearly full. Where one has nowhere to
- * go, it goes on with the replicas that have room. Writes are refused once those are no majority.
- * It lives for one plan.
+ * go, it goes on with the replicas that have room. Writes are refused once those are no majority,
+ * or, given three zones, only one of those can store them. It lives for one plan.
  */
 final class FullDisks {
+  private static final String ONE_ZONE =
+      "a write must be stored in two zones, and only one has nodes that are up; start another zone's, or drain the nodes of a zone that is lost for good";
+
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final Draft draft;
@@ -45,7 +48,9 @@ final class FullDisks {
   /** Starts and ends the moves, and says why writes must be refused, if they must. */
   String relieve(List<Tile> written) {
     if (full.isEmpty()) {
-      return "";
+      var working =
+          draft.map.nodes().stream().filter(NodeInfo::takesWork).map(NodeInfo::id).toList();
+      return draft.map.outlivesAZone(working) ? "" : ONE_ZONE;
     }
     var placement = Placement.withTiles(context, heartbeats);
     var needed = new TreeSet<>(neededForStreams(placement));
@@ -83,14 +88,15 @@ final class FullDisks {
 
   private boolean canDoWithoutFull(List<NodeId> replicas) {
     List<NodeId> roomy = withRoom(replicas);
-    return draft.map.isMajority(roomy, replicas) && draft.map.isSpread(roomy);
+    return draft.map.isMajority(roomy, replicas)
+        && draft.map.isSpread(roomy)
+        && draft.map.outlivesAZone(roomy);
   }
 
   /** None if enough nodes have room, since {@link Prefixes} then opens the streams on those. */
   private List<NodeId> neededForStreams(Placement placement) {
     var fit = draft.map.nodes().stream().filter(placement::isFit).map(NodeInfo::id).toList();
-    if (draft.map.shareAZone(fit, heartbeats.stayingWithRoom())) {
-      // The only other zone with room is down, and each write would wait for it.
+    if (!fit.isEmpty() && !draft.map.outlivesAZone(fit)) {
       return List.copyOf(full);
     }
     if (fit.size() >= Voters.majority(Placement.copies(draft.map)) && draft.map.isSpread(fit)) {
@@ -103,7 +109,7 @@ final class FullDisks {
 
   /**
    * Takes the next step of a move, if there is one to take. A full node stores no new reading, so
-   * its zone is no reason to stay.
+   * its zone is no reason to stay, unless the others are all in one.
    */
   private void move(Tile tile, List<NodeId> stuck, Placement placement) {
     if (!tile.incoming().isEmpty()) {
@@ -111,8 +117,9 @@ final class FullDisks {
     }
     List<NodeId> roomy = withRoom(tile.replicas());
     int machines = Math.min(placement.machines(tile.replicas()), Placement.COPIES);
-    if (roomy.size() < Placement.COPIES
+    if ((roomy.size() < Placement.COPIES || !draft.map.outlivesAZone(roomy))
         && destination(tile, roomy, placement) instanceof NodeId to
+        && (roomy.isEmpty() || draft.map.outlivesAZone(with(roomy, to)))
         && placement.machines(with(roomy, to))
             >= Math.min(machines, placement.machines(roomy) + 1)) {
       draft.place(tile, tile.replicas(), List.of(to));
@@ -124,6 +131,7 @@ final class FullDisks {
       var serving = rest.stream().filter(node -> heartbeats.serves(node, tile)).toList();
       if (serving.size() >= Placement.COPIES
           && placement.machines(serving) >= machines
+          && draft.map.outlivesAZone(serving)
           && heartbeats.verify(serving, tile)) {
         draft.place(tile, rest, List.of());
         return;

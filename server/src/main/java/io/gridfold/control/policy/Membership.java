@@ -1,6 +1,7 @@
 package io.gridfold.control.policy;
 
 import io.gridfold.consensus.Consensus;
+import io.gridfold.control.health.Absences;
 import io.gridfold.control.health.LastHeartbeats;
 import io.gridfold.control.health.Reach;
 import io.gridfold.control.placement.Draft;
@@ -36,6 +37,7 @@ public final class Membership implements Policy {
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final Reach reach;
+  private final Absences absences;
   private final Unheard unheard;
   private final Consensus consensus;
   private final Supplier<List<NodeId>> raftVoters;
@@ -50,6 +52,7 @@ public final class Membership implements Policy {
       Context context,
       LastHeartbeats heartbeats,
       Reach reach,
+      Absences absences,
       Consensus consensus,
       Supplier<List<NodeId>> raftVoters,
       Unheard unheard) {
@@ -57,6 +60,7 @@ public final class Membership implements Policy {
     this.context = context;
     this.heartbeats = heartbeats;
     this.reach = reach;
+    this.absences = absences;
     this.consensus = consensus;
     this.raftVoters = raftVoters;
     invitedAtNanos = context.nowNanos();
@@ -109,7 +113,6 @@ public final class Membership implements Policy {
       joins.clear();
       return;
     }
-    noteLoneFounder(draft);
     Set<NodeId> onDuty = null;
     for (NodeInfo node : draft.map.nodes()) {
       Health health = health(node);
@@ -125,7 +128,9 @@ public final class Membership implements Policy {
               > FORGET_GIVE_UPS * context.tuning().giveUpNanos()
           && reach.isConfirmedSilent(node.id())) {
         onDuty = onDuty != null ? onDuty : onDuty(draft.map, raftVoters.get());
-        if (!onDuty.contains(node.id()) && !standsForAThirdMachine(draft, node)) {
+        if (!onDuty.contains(node.id())
+            && !standsForAThirdMachine(draft, node)
+            && !standsForAThirdZone(draft, node)) {
           LOG.info("node {} holds nothing, and has left the cluster", node.id());
           draft.removedNodes.add(node.id());
         }
@@ -134,23 +139,18 @@ public final class Membership implements Policy {
     inviteTheSilent(draft.map);
   }
 
-  /** Only a running process's address is kept, since one in a copied map leads to the original. */
-  private void noteLoneFounder(Draft draft) {
-    if (draft.voters.founderAddress() == null
-        && raftVoters.get().size() > 1
-        && consensus.founders().size() == 1
-        && draft.map.node(consensus.founders().getFirst()) instanceof NodeInfo founder
-        && heartbeats.last(founder.id()) != null
-        && !founder.address().isEmpty()) {
-      draft.voters = draft.voters.withFounderAt(founder.address());
-    }
-  }
-
   /** Without it the cluster would pass for one of two machines, and put two copies on one. */
   private static boolean standsForAThirdMachine(Draft draft, NodeInfo node) {
     return draft.map.isOnThreeMachines()
         && !draft.map.canSpare(
             node, other -> !other.draining() && !draft.removedNodes.contains(other.id()));
+  }
+
+  /** Only a drain may let writes be acknowledged within one zone. */
+  private static boolean standsForAThirdZone(Draft draft, NodeInfo node) {
+    return draft.map.spansThreeZones(_ -> true)
+        && !draft.map.spansThreeZones(
+            other -> !other.id().equals(node.id()) && !draft.removedNodes.contains(other.id()));
   }
 
   /** A node that starts knows only its founders or seeds, and those may all have left since. */
@@ -219,7 +219,6 @@ public final class Membership implements Policy {
    * node that is still in touch gives its own again.
    */
   private void forgetAddresses(Draft draft) {
-    draft.voters = draft.voters.withFounderAt(null);
     draft.map.nodes().stream()
         .filter(node -> !joins.containsKey(node.id()) && !node.address().isEmpty())
         .forEach(node -> draft.nodes.add(node.at("", "")));
@@ -231,7 +230,9 @@ public final class Membership implements Policy {
       return Health.GIVEN_UP;
     }
     if (silent > context.tuning().downNanos()) {
-      if (heartbeats.keepsCrashing(node.id())) {
+      // This leader has listened for a while itself, and the rest of the count outlives its term.
+      if (heartbeats.keepsCrashing(node.id())
+          || absences.silentNanos(node.id()) > context.tuning().giveUpNanos()) {
         return Health.GIVEN_UP;
       }
       return node.isUp() ? Health.DOWN : node.health();

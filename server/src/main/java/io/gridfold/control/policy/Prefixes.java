@@ -79,18 +79,6 @@ public final class Prefixes implements Policy {
    */
   private List<NodeId> replicasFor(NodeId writer, Placement placement) {
     List<NodeId> best = placement.fill(List.of(writer), Placement.Measure.STREAMS);
-    if (best.size() == Placement.COPIES
-        && context.map().shareAZone(best.subList(0, 2), heartbeats.stayingWithRoom())
-        && placement.best(
-                List.of(writer),
-                node ->
-                    !node.isLeaving()
-                        && !node.zone().equals(placement.info(writer).zone())
-                        && !heartbeats.isFull(node.id()),
-                Placement.Measure.STREAMS)
-            instanceof NodeId away) {
-      return List.of(writer, away, best.get(1));
-    }
     if (best.size() < Placement.COPIES || zones(best, placement).size() != 2) {
       return best;
     }
@@ -118,10 +106,6 @@ public final class Prefixes implements Policy {
     List<NodeId> fresh = replicasFor(stream.writer(), placement);
     return placement.isFit(placement.info(stream.writer()))
         && placement.quality(stream.replicas()) >= placement.quality(fresh)
-        && !context
-            .map()
-            .shareAZone(
-                stream.replicas().stream().limit(2).toList(), fresh.stream().limit(2).toList())
         && zones(stream.replicas(), placement).size() >= zones(fresh, placement).size();
   }
 

@@ -47,7 +47,7 @@ final class Reboots {
   }
 
   private boolean isAwaited(NodeId node) {
-    long nanos = absences.nanos(node);
+    long nanos = absences.givenUpNanos(node);
     if (plan.placement.info(node).drain() != NodeInfo.Drain.NONE
         || heartbeats.keepsCrashing(node)
         || nanos >= context.tuning().rebootNanos()) {

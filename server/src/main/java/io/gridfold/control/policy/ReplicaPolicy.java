@@ -279,7 +279,7 @@ public final class ReplicaPolicy implements Policy {
     return rowsPerSecond * context.tuning().rowWeight() / USUAL_ROWS_PER_SECOND;
   }
 
-  /** A replica that has no room for its rows is not kept for its zone. */
+  /** A replica that has no room for its rows is kept for its zone only if the rest share one. */
   private void dropWorst(MovePlan plan, Tile tile) {
     Measure measure = plan.measure(tile);
     boolean written =
@@ -306,6 +306,8 @@ public final class ReplicaPolicy implements Policy {
             && plan.couldSpreadFurther(tile, rest);
     if (serving.size() >= plan.copies
         && plan.draft.map.isSpread(serving)
+        && (plan.draft.map.outlivesAZone(serving)
+            || plan.placement.info(worst).health() == NodeInfo.Health.GIVEN_UP)
         && !thins
         && heartbeats.verify(serving, tile)) {
       plan.draft.place(tile, rest, underWay(tile));

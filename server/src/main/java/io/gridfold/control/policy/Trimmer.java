@@ -168,7 +168,7 @@ public final class Trimmer implements Policy {
             .toList();
     for (int best = Math.min(2, tile.replicas().size()); best <= held.size(); best++) {
       if (context.map().isSpread(held.subList(0, best))
-          && !heartbeats.needAnotherZone(held.subList(0, best), tile)) {
+          && context.map().outlivesAZone(held.subList(0, best))) {
         return Math.min(through, durableThrough(held.get(best - 1), tile));
       }
     }

@@ -181,7 +181,7 @@ final class StreamWriter {
             .toList();
     return copies.size() >= Voters.majority(stream.replicas().size())
         && context.map().isSpread(copies)
-        && context.map().outlivesAZone(copies, stream);
+        && context.map().outlivesAZone(copies);
   }
 
   /** Tells the leader of the durable chunks that it has not been told of, or of all of them. */

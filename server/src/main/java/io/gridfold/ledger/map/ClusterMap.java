@@ -90,18 +90,19 @@ public final class ClusterMap {
     return !onThreeMachines || machinesOf(holders) > 1;
   }
 
-  /**
-   * Whether copies on these of a stream's replicas outlive the loss of any one zone. Any will do
-   * without three zones, or if its first two replicas share one, which means that no other had
-   * room.
-   */
-  public boolean outlivesAZone(Collection<NodeId> holders, StreamInfo stream) {
-    return !inThreeZones || !shareAZone(holders, stream.replicas().stream().limit(2).toList());
+  /** Whether copies on these nodes outlive the loss of any one zone. Any will do without three. */
+  public boolean outlivesAZone(Collection<NodeId> holders) {
+    return !inThreeZones || span(holders, NodeInfo::zone) > 1;
   }
 
-  /** Whether, given three zones, some copies lie in one of them, though all would not. */
-  public boolean shareAZone(Collection<NodeId> some, Collection<NodeId> all) {
-    return inThreeZones && span(some, NodeInfo::zone) < 2 && span(all, NodeInfo::zone) > 1;
+  /** Whether the nodes that pass a test, and are not being drained, span three zones. */
+  public boolean spansThreeZones(Predicate<NodeInfo> counts) {
+    return nodes.values().stream()
+            .filter(node -> !node.draining() && counts.test(node))
+            .map(NodeInfo::zone)
+            .distinct()
+            .count()
+        >= 3;
   }
 
   /** Whether one of two nodes can be expected to be sound while the other is at fault. */
@@ -258,13 +259,7 @@ public final class ClusterMap {
       nodesChangedAt = changedAt;
       change.nodes().forEach(node -> nodes.put(node.id(), node));
       change.removedNodes().forEach(nodes::remove);
-      inThreeZones =
-          nodes.values().stream()
-                  .filter(node -> !node.isLeaving())
-                  .map(NodeInfo::zone)
-                  .distinct()
-                  .count()
-              >= 3;
+      inThreeZones = spansThreeZones(_ -> true);
       onThreeMachines = machines(nodes().stream().filter(node -> !node.draining())) == 3;
     }
     change.streams().forEach(stream -> streams.put(stream.id(), stream));

@@ -1,5 +1,6 @@
 package io.gridfold.ledger.map;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -16,16 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param next empty unless they are changing
  * @param raft Raft's committed members, as the leader knew them at the last registration or later;
  *     null until a leader has recorded them
- * @param founderAddress where the founder was as the ledger grew from one voter; null if it did not
  * @param unheard the nodes whose processes may follow another fork, and whose data nobody takes
  */
+@JsonIgnoreProperties("founderAddress") // 0.5.1 stored it.
 public record Voters(
     @JsonProperty("current") List<NodeId> current,
     @JsonProperty("next") List<NodeId> next,
     @JsonProperty("changedAt") long changedAt,
     @JsonProperty("raft") @Nullable Group raft,
-    @JsonProperty("founderAddress") @JsonInclude(JsonInclude.Include.NON_NULL)
-        @Nullable String founderAddress,
     @JsonProperty("unheard")
         @JsonInclude(JsonInclude.Include.NON_EMPTY)
         @JsonSetter(nulls = Nulls.AS_EMPTY)
@@ -33,23 +32,19 @@ public record Voters(
   public static final Voters NONE = new Voters(List.of(), List.of(), 0, null);
 
   public Voters(List<NodeId> current, List<NodeId> next, long changedAt, @Nullable Group raft) {
-    this(current, next, changedAt, raft, null, List.of());
-  }
-
-  public Voters withFounderAt(@Nullable String address) {
-    return new Voters(current, next, changedAt, raft, address, unheard);
+    this(current, next, changedAt, raft, List.of());
   }
 
   public Voters withUnheard(List<NodeId> nodes) {
-    return new Voters(current, next, changedAt, raft, founderAddress, nodes);
+    return new Voters(current, next, changedAt, raft, nodes);
   }
 
   public Voters moved(List<NodeId> nowCurrent, List<NodeId> nowNext, long cut) {
-    return new Voters(nowCurrent, nowNext, cut, raft, founderAddress, unheard);
+    return new Voters(nowCurrent, nowNext, cut, raft, unheard);
   }
 
   public Voters withRaft(Group committed) {
-    return new Voters(current, next, changedAt, committed, founderAddress, unheard);
+    return new Voters(current, next, changedAt, committed, unheard);
   }
 
   public static int majority(int members) {

@@ -149,7 +149,7 @@ public final class FolderCheck {
     return switch (file) {
       case Provenance.Named(long cut, long writer) -> isForeign(new Origin(cut, writer));
       case Provenance.Unnamed(int crc) -> found.stamps().isUnlisted(path, crc);
-      case Provenance.Illegible _ -> false;
+      case Provenance.Empty _ -> false;
     };
   }
 

@@ -32,6 +32,11 @@ public record Identity(
     }
   }
 
+  /** 0 if the file is missing or damaged. Blocks on the disk. */
+  public static long clusterIdOn(Disk disk) {
+    return read(disk) instanceof Identity identity ? identity.clusterId : 0;
+  }
+
   /**
    * Null if there is no such file. Throws {@link DamagedFileException} if it is damaged. Blocks on
    * the disk.

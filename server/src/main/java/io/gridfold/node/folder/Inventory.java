@@ -44,7 +44,7 @@ public record Inventory(
    */
   private static final String VERDICT = "stopped";
 
-  /** Also stamps a folder that is not empty. Blocks on the disk. */
+  /** Also stamps the folder, but only the ledger of an empty one. Blocks on the disk. */
   static Inventory read(
       Disk disk, Stamps stamps, long ownStamp, int stream, boolean alone, DamageReports reports) {
     if (isCondemned(disk)) {
@@ -65,6 +65,9 @@ public record Inventory(
     var bufferFiles = new LinkedHashMap<String, Provenance>();
     LogFile.list(disk).forEach(path -> bufferFiles.put(path, Provenance.of(disk, path)));
     boolean empty = identity == null && ages.isEmpty() && stream == 0;
+    if (empty) {
+      stamps.addTo(FolderPart.LEDGER, disk, ownStamp);
+    }
     return new Inventory(
         identity, stamps, !empty && stamps.addToAll(disk, ownStamp), ages, bufferFiles, stream);
   }
@@ -79,8 +82,8 @@ public record Inventory(
       unnamed.keySet().removeAll(bufferFiles.keySet());
     }
     bufferFiles.forEach((path, file) -> {
-      if (!(file instanceof Provenance.Named) && !setAside.contains(path)) {
-        unnamed.put(path, file instanceof Provenance.Unnamed(int crc) ? crc : 0);
+      if (file instanceof Provenance.Unnamed(int crc) && !setAside.contains(path)) {
+        unnamed.put(path, crc);
       }
     });
     return unnamed;

@@ -7,7 +7,6 @@ import io.gridfold.control.health.ControlMessage.TellSeen;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
-import io.gridfold.identity.IdentityMessage.WhoAreYou;
 import io.gridfold.identity.PeerGate;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.cut.LedgerMachine;
@@ -25,11 +24,7 @@ import org.slf4j.LoggerFactory;
  * Holds a ledger that has stood still against what the nodes outside it have seen. Members that all
  * have old disks cannot tell by themselves, and a sole member has no fellow to ask. So their leader
  * writes no entry, and thus registers no start, until it has asked the other nodes in its map, or
- * most members have shown vouchers.
- *
- * <p>A founder's image from before its ledger grew names nobody to ask. So the voters call its
- * address for good, and a sole member with no voucher first listens for them. Owned by the main
- * loop.
+ * most members have shown vouchers. Owned by the main loop.
  */
 public final class Revival {
   private static final Logger LOG = LoggerFactory.getLogger(Revival.class);
@@ -39,10 +34,6 @@ public final class Revival {
   private static final int PATIENT_ASKS = 10;
 
   private static final int ASKS_PER_WARNING = 300;
-  private static final long CALL_NANOS = 500 * Tuning.MILLIS;
-
-  /** Time for a caller to give up its connection to the earlier machine, and to dial again. */
-  private static final int LISTENING_ASKS = 50;
 
   private final Context context;
   private final Consensus consensus;
@@ -68,7 +59,6 @@ public final class Revival {
     boolean anyInTouch;
     int asks;
     int patientAsks;
-    int listeningAsks;
   }
 
   /** The sequencer hears that this node leads only once it may write. */
@@ -91,7 +81,6 @@ public final class Revival {
   }
 
   public void start() {
-    context.loop().every(CALL_NANOS, this::callFounder);
     context
         .view()
         .onAdvance(() -> {
@@ -103,26 +92,6 @@ public final class Revival {
 
   private List<NodeId> unheard() {
     return context.map().header().voters().unheard();
-  }
-
-  private void callFounder() {
-    Voters mapped = context.map().header().voters();
-    if (mapped.founderAddress() instanceof String address
-        && mapped.contains(context.self())
-        && context.view().isRegistered()) {
-      NodeId there =
-          context.map().nodes().stream()
-              .filter(node -> node.address().equals(address) && node.isUp())
-              .map(NodeInfo::id)
-              .findFirst()
-              .orElse(new NodeId(address));
-      context.send(there, WhoAreYou.TO_FOUNDER);
-    }
-  }
-
-  /** A sole member stops when it hears this, in earlier releases too. */
-  public void onAtFoundersAddress(NodeId node, long process) {
-    context.env().network().send(node, process, seen());
   }
 
   public void onFound(Inventory inventory) {
@@ -138,9 +107,8 @@ public final class Revival {
       inquiry = null;
     } else if (!led
         && !context.freshness().isInTouch()
-        && (mayHaveGrown() || voters.size() > 3 || !(outsiders().isEmpty() && seeds().isEmpty()))) {
+        && (voters.size() > 3 || !(outsiders().isEmpty() && seeds().isEmpty()))) {
       inquiry = new Inquiry();
-      inquiry.listeningAsks = mayHaveGrown() ? LISTENING_ASKS : 0;
       asker.soon();
     }
     sequencer.onGroup(inquiry == null ? leader : null, voters);
@@ -198,6 +166,9 @@ public final class Revival {
       (seen.complete() ? open.answered : open.reading).add(from);
       if (ahead) {
         open.knowMore.put(from, seen);
+      } else if (seen.complete()) {
+        // An operator has emptied its folder.
+        open.knowMore.remove(from);
       }
       open.anyInTouch |= ours && seen.inTouch() && !isSole();
       if (ours && seen.vouched()) {
@@ -216,11 +187,9 @@ public final class Revival {
     if (!(inquiry instanceof Inquiry open)) {
       return null;
     }
-    if (open.listeningAsks > 0) {
-      return "this node has no voucher, as after a reboot, and listens for 5 seconds in case its cluster has grown";
-    }
     return !open.knowMore.isEmpty()
-        ? ("node %s has seen more of the ledger than its members %s hold, so their folders are out"
+        ? ("node %1$s has seen more of the ledger than its members %2$s hold. If the folder of %1$s"
+                + " has been in a trial, start %1$s on an empty one. Otherwise their folders are out"
                 + " of date. Put the newer ones back, or empty those of former members")
             .formatted(open.knowMore.firstKey(), voters)
         : ("the ledger's members cannot tell whether their folders are out of date, and wait to"
@@ -231,13 +200,6 @@ public final class Revival {
 
   private boolean isSole() {
     return leads && voters.size() == 1;
-  }
-
-  private boolean mayHaveGrown() {
-    return isSole()
-        && seeds().isEmpty()
-        && machine.appliedCut() > 0
-        && !context.freshness().isVouchedFor();
   }
 
   /** A sole member's seeds are not in its map, but they follow its ledger while they wait. */
@@ -266,11 +228,7 @@ public final class Revival {
       }
     }
     seeds().forEach(seed -> context.send(seed, new AskSeen()));
-    if (open.listeningAsks > 0) {
-      open.listeningAsks--;
-      asker.later();
-      return;
-    }
+    open.knowMore.keySet().forEach(node -> context.send(node, new AskSeen()));
     open.patientAsks += mayDoWithoutTheRest(open) ? 1 : 0;
     if (++open.asks % (2 * PATIENT_ASKS) == 0 && open.patientAsks == 0 && open.reading.isEmpty()) {
       // The others may reach only another member, or have given their new addresses only to it.
@@ -320,11 +278,9 @@ public final class Revival {
             || (haveMostVotersSpoken(open)
                 && outsiders().stream().allMatch(node -> open.answered.contains(node.id())));
     // A step of the voters goes on meanwhile, and a follower may have stored it first.
-    open.knowMore
-        .entrySet()
-        .removeIf(one -> admission.isOfATrial(one.getKey()) || !isAhead(one.getValue()));
+    open.knowMore.values().removeIf(seen -> !isAhead(seen));
     boolean outdated = !open.knowMore.isEmpty() || context.view().cut() > machine.appliedCut();
-    if (enough && !outdated && open.listeningAsks == 0 && open.answered.containsAll(seeds())) {
+    if (enough && !outdated && open.answered.containsAll(seeds())) {
       inquiry = null;
       allAsks = 0;
       sequencer.onGroup(context.self(), voters);

@@ -8,6 +8,7 @@ import io.gridfold.node.folder.FolderPart.Note;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -121,7 +122,9 @@ public final class StampKeeper {
     return switch (part) {
       case LEDGER -> false;
       case TILES -> last.chain().cut() < now.chain().cut();
-      case INTAKE -> last.nextStream() < now.nextStream();
+      case INTAKE ->
+          last.nextStream() < now.nextStream()
+              || !Objects.equals(last.unnamedFiles(), now.unnamedFiles());
     };
   }
 

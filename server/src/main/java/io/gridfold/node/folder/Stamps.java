@@ -33,9 +33,11 @@ public final class Stamps {
 
   /** Puts a new stamp beside these, and says whether every part has it. Blocks on the disk. */
   boolean addToAll(Disk disk, long stamp) {
-    return stamps.entrySet().stream()
-        .allMatch(
-            part -> part.getValue().size() < MOST_STAMPS && part.getKey().addStamp(disk, stamp));
+    return Stream.of(FolderPart.values()).allMatch(part -> addTo(part, disk, stamp));
+  }
+
+  boolean addTo(FolderPart part, Disk disk, long stamp) {
+    return of(part).size() < MOST_STAMPS && part.addStamp(disk, stamp);
   }
 
   public Set<Long> of(FolderPart part) {
@@ -51,8 +53,11 @@ public final class Stamps {
     return has(part, stamp) || (stamp == 0 && !notes.containsKey(part));
   }
 
-  /** Whether a file of the buffer that names no entry has surely come since the upgrade. */
-  boolean isUnlisted(String path, int firstChunkCrc32c) {
+  /**
+   * Whether the last start did not take over a file of the buffer that names no entry. 0.5.1 listed
+   * some files by their names alone, with a 0.
+   */
+  public boolean isUnlisted(String path, int firstChunkCrc32c) {
     return listedFiles() instanceof Map<String, Integer> listed
         && !(listed.get(path) instanceof Integer crc && (crc == 0 || crc == firstChunkCrc32c));
   }

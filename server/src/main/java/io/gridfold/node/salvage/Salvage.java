@@ -33,7 +33,7 @@ public final class Salvage {
   private final List<String> setAside = new ArrayList<>();
   private final List<List<String>> folderNames = new ArrayList<>();
   private final List<ForkSalvage> forks = new ArrayList<>();
-  private final List<Loss> overruled = new ArrayList<>();
+  private final List<Loss> leftOut = new ArrayList<>();
 
   /**
    * Takes the folders by the names that its messages give them.
@@ -44,7 +44,8 @@ public final class Salvage {
     List<SalvagedFolder> found =
         SalvagedFolder.withForeignFilesApart(
             folders.entrySet().stream()
-                .flatMap(each -> SalvagedFolder.read(each.getKey(), each.getValue()).stream())
+                .flatMap(each ->
+                    SalvagedFolder.read(each.getKey(), each.getValue(), leftOut::add).stream())
                 .toList());
     List<Identity> identities = found.stream().flatMap(each -> each.identities().stream()).toList();
     if (identities.stream().map(Identity::clusterId).distinct().count() > 1) {
@@ -72,7 +73,7 @@ public final class Salvage {
   /** A folder with no chain may be of another fork, to which this one's deletions mean nothing. */
   private void noteOverruled(String folder, Set<String> datasets) {
     if (!datasets.isEmpty()) {
-      overruled.add(
+      leftOut.add(
           Loss.uncounted(
               ("%s holds %s, which another folder has deleted or keeps for less time, and it is too"
                       + " old to show that they share one history. If they do not, recover it by"
@@ -165,7 +166,7 @@ public final class Salvage {
   /** The same, with about so many bytes of tagged rows in memory at a time. */
   public void read(long pieceBytes, Consumer<Export.Page> pages, Consumer<Loss> losses) {
     forks.forEach(fork -> readFork(fork, pieceBytes, pages, losses));
-    overruled.forEach(losses);
+    leftOut.forEach(losses);
     setAside.forEach(batch ->
         losses.accept(
             Loss.uncounted(

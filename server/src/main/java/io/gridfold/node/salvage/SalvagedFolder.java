@@ -1,6 +1,7 @@
 package io.gridfold.node.salvage;
 
 import io.gridfold.env.Disk;
+import io.gridfold.env.Loss;
 import io.gridfold.intake.log.LogFile;
 import io.gridfold.intake.log.Provenance;
 import io.gridfold.ledger.cut.Chain;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +45,8 @@ record SalvagedFolder(
     @Nullable Identity logged,
     @Nullable Identity filed) {
 
-  /** One for each fork that the folder has parts of. */
-  static List<SalvagedFolder> read(String name, Disk disk) {
+  /** One for each fork that the folder has parts of. It leaves out a file that could be of any. */
+  static List<SalvagedFolder> read(String name, Disk disk, Consumer<Loss> losses) {
     var stamps = new Stamps(disk);
     var ledger = new StoredLedger(disk);
     Identity logged = Identity.in(ledger);
@@ -79,7 +81,9 @@ record SalvagedFolder(
                   disk,
                   parts,
                   parts.contains(FolderPart.TILES) ? TileFolders.list(disk) : List.of(),
-                  parts.contains(FolderPart.INTAKE) ? LogFile.list(disk) : List.of(),
+                  parts.contains(FolderPart.INTAKE)
+                      ? bufferFiles(name, disk, stamps, losses)
+                      : List.of(),
                   hasLedger ? List.of(noted, logs) : List.of(noted),
                   hasLedger && current ? ledger.lastWriter() : 0,
                   hasLedger ? logged : null,
@@ -88,6 +92,24 @@ record SalvagedFolder(
     return byFork(byStart).stream()
         .map(fork -> fork.stream().reduce(SalvagedFolder::with).orElseThrow())
         .toList();
+  }
+
+  private static List<String> bufferFiles(
+      String name, Disk disk, Stamps stamps, Consumer<Loss> losses) {
+    var kept = new ArrayList<String>();
+    for (String file : LogFile.list(disk)) {
+      if (Provenance.of(disk, file) instanceof Provenance.Unnamed(int crc)
+          && stamps.isUnlisted(file, crc)) {
+        losses.accept(
+            Loss.uncounted(
+                ("%s/%s is damaged or was copied in, and cannot show which fork it is of. If it is"
+                        + " this cluster's, copy it to DIR/%2$s in a new DIR, and give that as a folder too")
+                    .formatted(name, file)));
+      } else {
+        kept.add(file);
+      }
+    }
+    return kept;
   }
 
   private static boolean isVoters(StoredLedger ledger, Stamps stamps) {

@@ -24,7 +24,8 @@ class VoterPolicyTest {
     var leader = new FakeLeader();
     Context base = leader.context;
     var noRoundYet =
-        new Freshness(base.env(), base.peers(), base.view(), base.feed(), null, List.of());
+        new Freshness(
+            base.env(), base.peers(), base.view(), base.feed(), null, List.of(), Long.MAX_VALUE);
     var context =
         new Context(base.env(), base.tuning(), base.peers(), base.view(), base.feed(), noRoundYet);
     var swapped =

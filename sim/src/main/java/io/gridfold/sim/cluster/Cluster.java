@@ -9,6 +9,7 @@ import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.identity.Contacts;
 import io.gridfold.ledger.cut.LedgerView;
+import io.gridfold.node.Assurances;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.sim.check.Copies;
 import io.gridfold.sim.world.Host;
@@ -39,6 +40,7 @@ public final class Cluster {
   private final Set<Member> unwatched = new HashSet<>();
   private final Copies copies = new Copies();
   private final UnaryOperator<String> zoneOfMachine;
+  private final LoneFounder loneFounder;
   private boolean grown;
   private Member.Watcher watcher = Member.Watcher.NONE;
 
@@ -54,6 +56,7 @@ public final class Cluster {
     this.settings = settings;
     founders =
         IntStream.range(0, Math.min(REPLICAS, nodes)).mapToObj(i -> new NodeId("n" + i)).toList();
+    loneFounder = new LoneFounder(world);
     for (int i = 0; i < nodes; i++) {
       join("m" + i % machines, founders);
     }
@@ -89,7 +92,7 @@ public final class Cluster {
             settings.cores(),
             null,
             contacts,
-            List.of());
+            Assurances.NONE);
     var member = new Member(host, config, settings);
     supervised.add(member);
     host.disk().onSync(bytes -> copies.seeSynced(machine, bytes));
@@ -111,6 +114,9 @@ public final class Cluster {
         () -> {
           if (!member.host().isUp() && !heldDown.contains(member) && supervised.contains(member)) {
             member.start(unwatched.contains(member) ? Member.Watcher.NONE : watcher);
+            if (founders.equals(List.of(member.host().id()))) {
+              loneFounder.onStart(member);
+            }
           }
         });
   }
@@ -164,6 +170,10 @@ public final class Cluster {
 
   public Settings settings() {
     return settings;
+  }
+
+  public LoneFounder loneFounder() {
+    return loneFounder;
   }
 
   public Copies copies() {

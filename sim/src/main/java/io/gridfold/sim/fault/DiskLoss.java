@@ -6,6 +6,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Health;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.OldDisk;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
@@ -90,7 +91,12 @@ final class DiskLoss {
       world.network().isolate(List.of(original.host()));
       world.after(world.random().nextLong(3 * SECONDS), world.network()::heal);
     }
-    world.after(lifeNanos, () -> cluster.remove(clone));
+    world.after(
+        lifeNanos,
+        () -> {
+          cluster.remove(clone);
+          OldDisk.watch(world, original);
+        });
   }
 
   /**
@@ -134,6 +140,7 @@ final class DiskLoss {
         disk.wipe();
       } else {
         disk.rollBack(backup);
+        OldDisk.watch(world, member);
       }
       return;
     }

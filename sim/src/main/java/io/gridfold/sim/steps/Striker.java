@@ -2,6 +2,7 @@ package io.gridfold.sim.steps;
 
 import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.OldDisk;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.SimNetwork;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ public final class Striker {
           victims.forEach(victim -> {
             victim.host().stop(blow == Blow.ROLLED_BACK);
             victim.host().disk().rollBack(oldDisks.getOrDefault(victim, new SimDisk.Image()));
+            OldDisk.watch(cluster.world(), victim);
           });
       case CUT_OFF -> {
         cutOff(victims);

@@ -2,6 +2,7 @@ package io.gridfold.sim.world;
 
 import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
+import io.gridfold.env.UnusableFolderException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -78,7 +79,8 @@ public final class SimDisk {
 
   /** Whether what ended a task is such a stop, and allowed. */
   boolean takeStop(@Nullable Throwable thrown) {
-    if (thrown instanceof DataLossException && onStop != null) {
+    if ((thrown instanceof DataLossException || thrown instanceof UnusableFolderException)
+        && onStop != null) {
       onStop.accept(String.valueOf(thrown.getMessage()));
       return true;
     }

@@ -82,7 +82,9 @@ final class Cluster {
     var tape = new Tape(host, history, snapshotBytes);
     tapes.put(host, tape);
     List<NodeId> given = founders.contains(host.id()) ? founders : List.of();
-    var options = new Consensus.Options(host.id(), given, ELECTION_NANOS, snapshotEvery, absent);
+    var options =
+        new Consensus.Options(
+            host.id(), given, ELECTION_NANOS, snapshotEvery, absent, true, Long.MAX_VALUE);
     host.start(env -> {
       tape.consensus =
           fenced ? FencedRaft.start(env, options, tape) : startBare(env, options, tape);

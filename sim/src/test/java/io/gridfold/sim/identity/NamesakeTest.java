@@ -20,6 +20,7 @@ import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.OldDisk;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.SimNetwork.Weather;
@@ -283,6 +284,7 @@ class NamesakeTest {
     workload.stop();
     scene.rig.history().check();
     scene.rig.cluster().remove(twin);
+    OldDisk.watch(world, original);
     scene.rig.health().await();
     scene.assertServe(scene.nodes);
   }
