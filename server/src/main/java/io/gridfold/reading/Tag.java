@@ -16,27 +16,27 @@ public record Tag(String key, List<String> names) {
   public static final int NULL = 0;
   public static final int MOST_CHARS = 64;
 
-  private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,63}");
+  private static final Pattern KEY = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,63}");
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
   private static final List<String> RESERVED =
       List.of("sensor", "time", "lat", "lon", "value", "null");
 
   /** Throws {@link IllegalArgumentException} at a name that cannot be used. */
   public Tag {
     names = List.copyOf(names);
-    check(key);
+    check(key, KEY, "the names of tags");
     var seen = new HashSet<String>();
     for (String name : names) {
-      check(name);
+      check(name, NAME, "the names in a tag's list");
       if (!seen.add(name)) {
         throw new IllegalArgumentException("the tag " + key + " lists " + name + " twice");
       }
     }
   }
 
-  private static void check(String name) {
-    if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException(
-          "the names of tags, and those in their lists, must match " + NAME);
+  private static void check(String name, Pattern rule, String what) {
+    if (!rule.matcher(name).matches()) {
+      throw new IllegalArgumentException(what + " must match " + rule);
     }
     if (RESERVED.contains(name.toLowerCase(Locale.ROOT))) {
       throw new IllegalArgumentException(

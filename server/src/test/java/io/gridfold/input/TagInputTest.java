@@ -23,6 +23,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import io.gridfold.input.text.TagsJson;
+import tools.jackson.databind.json.JsonMapper;
 
 class TagInputTest {
   private static final Tags TAGS = Tags.parse("heading,class:car,class:truck");
@@ -56,6 +58,33 @@ class TagInputTest {
 
   private static List<String> repeated(String... tags) {
     return Collections.nCopies(500, List.of(tags)).stream().flatMap(List::stream).toList();
+  }
+
+  @Test
+  void aListMayHaveNumbersWhichMatchTheirText() {
+    Tags routes = TagsJson.read(JsonMapper.shared().readTree("{\"route\": [7, \"07\", \"7X\"]}"));
+    assertEquals("{\"route\":[\"7\",\"07\",\"7X\"]}", TagsJson.write(routes).toString());
+    String json = "{" + OBJECT + ",\"lat\":1,\"lon\":2,\"route\":%s}\n";
+    String line = "speed,sensor=a lat=1,lon=2,value=3,route=%s 1767600000000000000\n";
+    var bodies =
+        Map.of(
+            InputFormat.CSV,
+            "sensor,time,lat,lon,value,route\n" + (ROW + "%s\n").repeat(4).formatted(7, "07", "7X", "007"),
+            InputFormat.NDJSON,
+            json.repeat(4).formatted(7, "\"07\"", "\"7X\"", 7.5),
+            InputFormat.LINE,
+            line.repeat(4).formatted("7i", "\"07\"", "\"7X\"", "70i"));
+    InputOptions options = InputOptions.of(Map.of("on_error", "skip"), routes).forDataset("speed");
+    bodies.forEach((format, body) -> {
+      Rows rows = Input.parse(format, options, body.getBytes(UTF_8), StoredReadings.CLOCK_MILLIS).rows();
+      assertEquals(
+          List.of("7", "07", "7X"),
+          IntStream.range(0, rows.size()).mapToObj(row -> routes.textOf(rows.tag(row), 0)).toList());
+    });
+    for (String list : List.of("[7, \"7\"]", "[1.5]", "[-1]", "[true]")) {
+      var declared = JsonMapper.shared().readTree("{\"route\": " + list + "}");
+      assertThrows(BadInputException.class, () -> TagsJson.read(declared), list);
+    }
   }
 
   @Test

@@ -67,10 +67,11 @@ class TagsTest {
             List.of(angle, kinds, numbered("a", 1), numbered("b", 1), numbered("c", 1)))) {
       assertThrows(IllegalArgumentException.class, () -> tags.grownTo(wanted), wanted::toString);
     }
-    for (String name : List.of("null", "Time", "", "a,b", "1st")) {
+    for (String name : List.of("null", "Time", "", "a,b", "-1")) {
       assertThrows(IllegalArgumentException.class, () -> Tag.angle(name));
       assertThrows(IllegalArgumentException.class, () -> list("class", name));
     }
+    assertThrows(IllegalArgumentException.class, () -> Tag.angle("1st"));
   }
 
   @Test
