@@ -48,7 +48,8 @@ public final class Gridfold {
   }
 
   WriteResult write(String dataset, List<Reading> readings, String onError) {
-    var parameters = new HashMap<>(Map.of("time_unit", "ms", "early_times", "allow", "on_error", onError));
+    var parameters =
+        new HashMap<>(Map.of("time_unit", "ms", "early_times", "allow", "on_error", onError));
     if (readings.stream().anyMatch(reading -> !reading.tags().isEmpty())) {
       // A reading's position has its signs, whatever an undeclared tag says.
       parameters.put("hemispheres", "none");

@@ -10,6 +10,7 @@ import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.StoredReadings;
+import io.gridfold.input.text.TagsJson;
 import io.gridfold.input.text.WhereText;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
@@ -23,7 +24,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import io.gridfold.input.text.TagsJson;
 import tools.jackson.databind.json.JsonMapper;
 
 class TagInputTest {
@@ -69,17 +69,21 @@ class TagInputTest {
     var bodies =
         Map.of(
             InputFormat.CSV,
-            "sensor,time,lat,lon,value,route\n" + (ROW + "%s\n").repeat(4).formatted(7, "07", "7X", "007"),
+            "sensor,time,lat,lon,value,route\n"
+                + (ROW + "%s\n").repeat(4).formatted(7, "07", "7X", "007"),
             InputFormat.NDJSON,
             json.repeat(4).formatted(7, "\"07\"", "\"7X\"", 7.5),
             InputFormat.LINE,
             line.repeat(4).formatted("7i", "\"07\"", "\"7X\"", "70i"));
     InputOptions options = InputOptions.of(Map.of("on_error", "skip"), routes).forDataset("speed");
     bodies.forEach((format, body) -> {
-      Rows rows = Input.parse(format, options, body.getBytes(UTF_8), StoredReadings.CLOCK_MILLIS).rows();
+      Rows rows =
+          Input.parse(format, options, body.getBytes(UTF_8), StoredReadings.CLOCK_MILLIS).rows();
       assertEquals(
           List.of("7", "07", "7X"),
-          IntStream.range(0, rows.size()).mapToObj(row -> routes.textOf(rows.tag(row), 0)).toList());
+          IntStream.range(0, rows.size())
+              .mapToObj(row -> routes.textOf(rows.tag(row), 0))
+              .toList());
     });
     for (String list : List.of("[7, \"7\"]", "[1.5]", "[-1]", "[true]")) {
       var declared = JsonMapper.shared().readTree("{\"route\": " + list + "}");

@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names in a schema that the options could read. Most of a real record's are not. Immutable.
@@ -63,18 +65,33 @@ final class WantedNames {
               + quote(String.valueOf(options.rows))
               + " is neither");
     }
-    int asked = options.neededFields() | names.givenFields();
+    int held = 0;
     for (Field field : Field.ALL) {
-      boolean byParts = field == Field.TIME && names.isGiven(Field.DATE);
-      if ((asked & field.bit()) == 0 || byParts) {
-        continue;
-      }
-      if (names.isGiven(field)) {
-        var _ = follow(rows, names.wanted(field));
-      } else if (rows.stream().noneMatch(Shape::hasAnyKey)
-          && members(rows).noneMatch(member -> mayHold(member.getKey(), field))) {
-        throw new BadInputException(names.missing(field, "field") + there(rows));
-      }
+      // Rows may share any key of the record around them but the value.
+      boolean isShared = field != Field.VALUE && lack(List.of(record), field) == null;
+      held |= isShared || lack(rows, field) == null ? field.bit() : 0;
+    }
+    int lacking = options.missingBeside(held) | (names.givenFields() & Field.TAGS & ~held);
+    if (lacking != 0) {
+      int parts = Field.first(lacking).parts() & names.givenFields() & ~held;
+      throw Objects.requireNonNull(lack(rows, Field.first(parts == 0 ? lacking : parts)));
+    }
+  }
+
+  /** Why none of some records can hold a field, if so. */
+  private @Nullable BadInputException lack(List<Shape> rows, Field field) {
+    if (!names.isGiven(field)) {
+      return rows.stream().anyMatch(Shape::hasAnyKey)
+              || members(rows).anyMatch(member -> mayHold(member.getKey(), field))
+          ? null
+          : new BadInputException(
+              field.tag() < 0 ? names.missing(field, "field") + there(rows) : "no such tag");
+    }
+    try {
+      var _ = follow(rows, names.wanted(field));
+      return null;
+    } catch (BadInputException e) {
+      return e;
     }
   }
 

@@ -156,6 +156,15 @@ class ProtobufTest {
   }
 
   @Test
+  void rowsMayShareTheTimeOfTheirFeed() throws IOException {
+    var format =
+        BinaryFormat.protobuf(Records.file("transit.desc"), "transit_realtime.FeedMessage");
+    byte[] feed = Files.readAllBytes(Records.file("VehiclePositions.pb"));
+    String read = read(format, Records.BUSES + " time=header.timestamp", feed);
+    assertTrue(read.startsWith("bus-1,2026-01-05T08:01:00.000Z,30.2601,-97.74,1.25\n"), read);
+  }
+
+  @Test
   void aFileThatIsCutOrTooLargeGivesNoRow() throws IOException {
     byte[] feed = Files.readAllBytes(Records.file("VehiclePositions.pb"));
     byte[] many = joined(Collections.nCopies(1000, feed).toArray(byte[][]::new));

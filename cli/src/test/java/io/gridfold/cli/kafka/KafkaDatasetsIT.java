@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,26 @@ class KafkaDatasetsIT extends KafkaFixture {
         "Ingested 20 readings from 1 record; 0 bad records.\n",
         toEndWithStepBeforeWrite("grown", () -> trucks.declare("grown", Trucks.TAGS)).succeeded());
     trucks.assertHolds(20, "grown");
+  }
+
+  @Test
+  void aRecordWithoutANamedKeyIsBad() throws Exception {
+    var trucks = new Trucks(live);
+    trucks.declare("named", Trucks.TAGS);
+    createTopic("named");
+    String tags = ",\"class\":\"truck\",\"gps\":{\"bearing\":273}}";
+    for (int count : new int[] {1, 40}) {
+      send(
+          "named",
+          IntStream.range(0, count)
+              .mapToObj(n -> Samples.json(n).replace("}", tags).getBytes(UTF_8))
+              .toList());
+      assertFails("\"bearing\"", toEnd(live, "named", "--tag=heading=bearing"));
+      assertEquals(0, committed(group("named")));
+      Samples.assertHolds(0, live, 0, "named");
+    }
+    toEnd(live, "named", "--tag=heading=gps.bearing").succeeded();
+    trucks.assertHolds(40, "named");
   }
 
   @Test

@@ -6,7 +6,10 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Tags as users declare them: {@code {"heading": "angle", "class": ["car", "truck"]}}. An integer in a list stands for its text. */
+/**
+ * Tags as users declare them: {@code {"heading": "angle", "class": ["car", "truck"]}}. An integer
+ * in a list stands for its text.
+ */
 public final class TagsJson {
   private static final String ANGLE = "angle";
   private static final String FORM =
@@ -42,7 +45,9 @@ public final class TagsJson {
     if (kind.isString() && kind.asString().equals(ANGLE)) {
       return Tag.angle(key);
     }
-    if (!kind.isArray() || kind.isEmpty() || !kind.valueStream().allMatch(name -> name.isString() || name.isIntegralNumber())) {
+    if (!kind.isArray()
+        || kind.isEmpty()
+        || !kind.valueStream().allMatch(name -> name.isString() || name.isIntegralNumber())) {
       throw new BadInputException(FORM);
     }
     return new Tag(key, kind.valueStream().map(JsonNode::asString).toList());
