@@ -52,6 +52,7 @@ The costs: a refused backup saves nothing, so its status needs an alert. And 500
 ## Salvage
 
 `restore --salvage` rebuilds a manifest in memory from the last sound one and the notes of the lost backups' parts. 0.5.1 kept those notes for the newest backup only, so two lost manifests cost the older one its tags. They now stay as long as their backup.
+The first version revived a dataset whose deletion only the lost backup had seen, since a part names only datasets that it has objects of. The note of a run's end now lists the datasets, with their retentions.
 A salvage cannot be proven whole: the notes also name objects of killed tries, which were rightly deleted. So it never says that the data are whole.
 
 Giving a series an id that follows from its cluster and dataset would have let a later backup end a lost one's marks. But older folders use ids and cuts again, so a backup that lacks the readings could end them too. Ids stay random, and rule e tells the truth.

@@ -6,7 +6,7 @@ import subprocess
 import sys
 import time
 
-from harness.backups import command, lone
+from harness.backups import attempt, command, lone
 from harness.histories import count, put_back, start, stop_and_copy, write
 from harness.load import readings
 from harness.trial import CONTROL, GRIDFOLD, NoTrial, Verdict, new_folder, run
@@ -40,7 +40,9 @@ def trial() -> Verdict:
             folders.append(stop_and_copy(node)[node])
         status = subprocess.run([GRIDFOLD, "recover", *folders, "--output", file, "--yes"]).returncode
     fresh = lone(3)
-    command(fresh, "restore", file)
+    attempt(fresh, "restore", file)
+    if fresh.query("x").status == 404:
+        raise NoTrial("the file was not restored")
     found = count(fresh, "x")
     return found not in (None, due), f"{due} readings are due; saving exited with {status}, and the restored dataset answers with {found}"
 

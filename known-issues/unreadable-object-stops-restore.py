@@ -29,7 +29,7 @@ def trial() -> Verdict:
     node.must("DELETE", "/v1/datasets/study/restore")
     found = count(node, "study")
     mending = on_bad_disk("backup", "--to", repository, "--give-up", "--yes")
-    on_bad_disk("restore", repository, "--as", "mended")
+    on_bad_disk("restore", repository, "--dataset=speed", "--as=mended")
     return early is not None or found != 400 or mending.returncode != 0 or count(node, "mended") != 500, (
         f"the restore loaded {found} of the 400 sound readings: {restore.stdout!r}. backup --give-up: {mending.stdout!r}")
 

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  *     missing dataset is created
  * @param datasetId the only dataset that it may apply to, or 0 for any of that name
  * @param whole the times that are to be answered again
- * @param origin a note for later backups or restores; or empty
+ * @param origin a note for later restores; or empty
  */
 public record RestoreStep(
     Tags tags,

@@ -129,7 +129,7 @@ record AdminEndpoints(Service service) {
   void noteOrigin(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
     String origin = note(parameters, "origin", ORIGIN_CHARS);
-    String run = optionalNote(parameters, "run");
+    String run = note(parameters, "run", NAME_CHARS);
     replyCut(
         exchange,
         "note the origin of dataset " + dataset,

@@ -57,7 +57,7 @@ class OpenApiTest {
       token||
       noteRestore|cut=7&datasets=2|
       beginRestore|times=1-2&source=a|{}
-      noteOrigin|id=1&origin=a|
+      noteOrigin|id=1&origin=a&run=b|
       endRestore||
       voidCommands||
       bootstrap||

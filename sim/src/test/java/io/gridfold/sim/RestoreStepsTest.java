@@ -55,16 +55,13 @@ class RestoreStepsTest {
   }
 
   @Test
-  void aNoteOutlivesItsDatasetAndALateReportMissesTheNext() {
+  void aLateReportMissesTheNextDatasetOfThatName() {
     Service node = nodes().getFirst();
-    await(node.restore("speed", RestoreStep.noting(id, "monday", ""), 0)).join();
     await(naming(node).delete("speed")).join();
     await(node.restore("speed", BEGIN, 0)).join();
     var late = await(node.restore("speed", RestoreStep.finishing(id, "", Periods.ALL), 0));
     assertEquals(Refusal.Reason.NOT_FOUND, ((Refusal) late.exceptionNow()).reason());
     assertTrue(export(node, 0).isCompletedExceptionally());
-    restartAfterASnapshot();
-    assertEquals(List.of("monday"), notes());
   }
 
   @Test

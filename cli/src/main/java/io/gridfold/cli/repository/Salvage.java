@@ -9,12 +9,14 @@ import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * Stands in for the manifest of {@link LostBackups}: the last sound one, with all the objects that
- * they have left. The notes of their parts tell each object's dataset and tags. Nothing tells what
- * they had dropped, or whether an object is gone. It writes nothing. One thread uses it.
+ * they have left. The notes of their parts tell each object's dataset and tags, and the note of the
+ * last one's end which datasets still lived. Nothing tells which readings had expired, or whether
+ * an object is gone. It writes nothing. One thread uses it.
  */
 final class Salvage {
   /** Is of no cluster's history. A restore's marks name its cut, and take no negative one. */
@@ -50,6 +52,10 @@ final class Salvage {
           .flatMap(FinishedPart::series)
           .forEach(salvage::addNoted);
     }
+    lost.repository()
+        .endOf(lost.newest())
+        .map(Repository.End::datasets)
+        .ifPresent(salvage::judgeBy);
     salvage.addUnnoted();
     return Manifest.salvaged(lost.newest(), salvage.series);
   }
@@ -67,6 +73,20 @@ final class Salvage {
       }
     }
     series.add(noted);
+  }
+
+  /** Takes the datasets as the last backup saw them, and all others for deleted. */
+  private void judgeBy(List<Series> datasets) {
+    var living = new ArrayList<Series>();
+    for (Series dataset : datasets) {
+      Predicate<Series> isOwn = older -> continues(dataset, older);
+      living.add(
+          dataset.with(
+              series.stream().filter(isOwn).flatMap(one -> one.objects().stream()).toList()));
+      series.removeIf(isOwn);
+    }
+    series.replaceAll(Series::asDeleted);
+    series.addAll(living);
   }
 
   /** A cluster gives a name to a second dataset only once the first is deleted. */

@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -39,12 +40,14 @@ class BackupModelTest extends BackupRig {
    * A finished backup.
    *
    * @param history its cluster's, up to then
+   * @param lives those of its cluster's datasets
    * @param kept what any restore of it can load, with the tags
    * @param restorable what a plain one loads
    */
   private record Saved(
       int number,
       List<Long> history,
+      Set<Long> lives,
       Map<Copy, Set<String>> kept,
       Map<Reading, Set<String>> restorable) {}
 
@@ -278,6 +281,15 @@ class BackupModelTest extends BackupRig {
         newest.restorable.keySet(),
         one -> !salvaged.containsKey(one),
         "a salvage has all that the lost backup had");
+    Set<Reading> ofItsDatasets =
+        savedTags.keySet().stream()
+            .filter(one -> newest.lives.contains(one.life))
+            .map(Copy::reading)
+            .collect(Collectors.toSet());
+    assertNone(
+        salvaged.keySet(),
+        one -> !ofItsDatasets.contains(one),
+        "a salvage has nothing of a dataset that the lost backup knew as deleted");
     if (step("put them back", random.nextBoolean())) {
       store.objects.putAll(before);
       return;
@@ -333,7 +345,12 @@ class BackupModelTest extends BackupRig {
         because(
             "a plain restore has all that is kept of the datasets, and nothing of a deleted one"));
     fetched.clear();
-    backups.add(new Saved(manifest.number(), cluster.history(), kept, restorable));
+    Set<Long> living =
+        Stream.of("speed", "noise")
+            .filter(cluster::has)
+            .map(cluster::lifeOf)
+            .collect(Collectors.toSet());
+    backups.add(new Saved(manifest.number(), cluster.history(), living, kept, restorable));
   }
 
   /** As a run sees them. */

@@ -221,12 +221,27 @@ class LostBackupsTest extends BackupRig {
   }
 
   @Test
-  void aSalvageLeavesOutADatasetThatALostBackupSawMadeAgain() throws IOException {
+  void aSalvageHasTheDatasetsAsTheLostBackupSawThem() throws IOException {
+    backUpNights(1);
+    cluster.retain("noise", 5);
+    backUp(0);
+    cluster.delete("speed");
+    cluster.retain("noise", 30);
+    cluster.retain("dust", 2);
+    backUp(0);
+    List<Series> due = living(newest());
+    loseAfter(2, true);
+    assertEquals(Set.copyOf(due), Set.copyOf(living(salvage())));
+  }
+
+  @Test
+  void evenWithNoNoteOfItsEndItLeavesOutADatasetThatWasMadeAgain() throws IOException {
     backUpNights(1);
     cluster.delete("speed");
     cluster.write("speed", 1);
     backUp(0);
     loseAfter(1, true);
+    store.keys("runs/").forEach(store.objects::remove);
     assertEquals(cluster.readings(), salvaged());
   }
 

@@ -303,6 +303,21 @@ class RepositoryIT {
     assertEquals(30, one.totals(0, "speed").get("count").asLong());
   }
 
+  @Test
+  void oneThatHasLostAManifestIsSalvagedWithItsTags() throws Exception {
+    Path release = RELEASES.resolve("0.5.1");
+    Path folder = dir.resolve("salvaged");
+    var saved = new FolderStore(release.resolve("one-history"));
+    for (String key : saved.list("").keySet()) {
+      if (!key.endsWith("/00000003.json.gz")) {
+        new FolderStore(folder).putIfAbsent(key, saved.read(key, 0, Integer.MAX_VALUE));
+      }
+    }
+    assertFails("has traces of backup 3", restore(folder.toString()));
+    ok(restore(folder.toString(), "--salvage", "--dataset=speed"));
+    assertEquals(sent(release, "speed"), export(one, "speed"));
+  }
+
   private static List<String> sent(Path release, String dataset) throws Exception {
     return Files.readAllLines(release.resolve(dataset + ".csv")).stream().sorted().toList();
   }

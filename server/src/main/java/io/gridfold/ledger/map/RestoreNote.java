@@ -10,8 +10,7 @@ import io.gridfold.api.RestoreStep;
  * What a restore has left with the cluster. Only the commands know what the text means.
  *
  * @param run names a run that tells how far it has come. Its next note replaces this one, which
- *     also goes with its dataset. If it is empty, the note is one that a repository did not take.
- *     That outlives its dataset, so that a backup can tell which saved readings were deleted
+ *     also goes with its dataset. Release 0.5.1 also stored notes with none, which nothing reads
  */
 public record RestoreNote(
     @JsonProperty("dataset") int dataset,

@@ -7,14 +7,14 @@ import org.junit.jupiter.api.Test;
 
 class RestoreNotesTest {
   @Test
-  void aFurtherRunPushesOutTheOldestRunAndNoNoteForBackups() {
+  void aFurtherRunPushesOutTheOldestAndANoteOfNoRunIsDropped() {
     var notes = new RestoreNotes();
-    notes.add(new RestoreNote(1, "for backups", ""));
-    for (int run = 0; run <= RestoreNotes.MOST_OF_A_KIND; run++) {
+    for (int run = 0; run <= RestoreNotes.MOST; run++) {
       notes.add(new RestoreNote(1, "text " + run, "run" + run));
     }
+    notes.add(new RestoreNote(1, "for backups", ""));
     List<String> texts = notes.all().stream().map(RestoreNote::text).toList();
-    assertEquals(List.of("for backups", "text 1"), texts.subList(0, 2));
-    assertEquals("text " + RestoreNotes.MOST_OF_A_KIND, texts.getLast());
+    assertEquals("text 1", texts.getFirst());
+    assertEquals("text " + RestoreNotes.MOST, texts.getLast());
   }
 }
