@@ -15,3 +15,5 @@ By reading: demanding the node's own address and machine of that registration wo
 Ignoring the copy for every folder of 0.5.0 would let the folder from before any upgrade pass after a reboot.
 
 **Test.** `known-issues/stale-voucher-copy-stops-newest-folder.py`, which is expected to fail.
+
+**Since 0.6.0** this stop counts as right, since it follows a downgrade that is no longer offered. The manual's table of recovery has the step, and the script is deleted.

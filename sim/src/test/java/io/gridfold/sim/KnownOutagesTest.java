@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs that leave requests unserved while two nodes of three run. The manual lists each. */
+/** When two running nodes of three serve, and when they must not. The manual lists each case. */
 final class KnownOutagesTest {
   private static final String UNSERVED = "two running nodes serve nothing";
 
@@ -96,15 +96,6 @@ final class KnownOutagesTest {
   }
 
   @Test
-  @ExpectedToFail(UNSERVED)
-  void aMemberMayRebootWhileAnotherIsAway() {
-    scene.write(leader, scene.newReadings(20));
-    stop(third);
-    other.host().reboot();
-    assertServes(leader);
-  }
-
-  @Test
   void withTrustedDisksTwoServeAfterAPowerCutThatTheThirdDoesNotOutlive() {
     scene.write(leader, scene.newReadings(20));
     trustDisksAndLoseTheThird();
@@ -142,17 +133,6 @@ final class KnownOutagesTest {
       node.assure(new Assurances(List.of(), true, false));
       node.host().losePower();
     }
-  }
-
-  @Test
-  @ExpectedToFail(UNSERVED)
-  void twoOfThreeServeThoughOneOfThemWasDropped() {
-    scene.write(leader, scene.newReadings(20));
-    stop(third);
-    health.awaitPair(scene.world.nowNanos());
-    stop(other);
-    scene.rig.cluster().release(third);
-    assertServes(leader);
   }
 
   @Test

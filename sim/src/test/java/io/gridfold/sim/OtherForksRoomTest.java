@@ -28,10 +28,12 @@ class OtherForksRoomTest {
   }
 
   @Test
-  @ExpectedToFail("the node waits for the operator")
-  void aNodeHealsThoughATrialsFilesFillItsDisk() {
+  void theNodeHealsOnceAnOperatorHasDeletedThose() {
     setAsideAndWait(true);
-    assertTrue(node.isReady(), "the node waits for the operator");
+    scene.assertServe(scene.nodes.subList(0, 2));
+    paths(node, "tiles/set-aside/.*").forEach(node.host().disk()::loseFile);
+    scene.health.await();
+    scene.assertServe(scene.nodes);
   }
 
   private void setAsideAndWait(boolean fromATrial) {

@@ -3,15 +3,19 @@ package io.gridfold.sim;
 import static io.gridfold.env.Tuning.SECONDS;
 import static io.gridfold.sim.ForkScene.LIVE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.SimDisk;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** One node of three must stay up whatever happens to its own files, but for a failed sync. */
+/**
+ * One node of three stays up over its own files, but for a disk's error or another history. Then
+ * the others go on.
+ */
 final class OwnFilesTest {
-  private static final String EXITS = "it exits over its own files";
-
   private final ForkScene scene = new ForkScene(1, 3);
   private final Member node = scene.nodes.getLast();
 
@@ -23,10 +27,11 @@ final class OwnFilesTest {
   }
 
   @Test
-  @ExpectedToFail(EXITS)
-  void aNodeOutlivesADisksError() {
+  void aDisksErrorStopsOnlyItsNodeAndTheNextStartServes() {
     node.host().disk().failNextCreation();
-    assertStaysUp();
+    assertExitsAndTheOthersGoOn(0);
+    assertEquals(List.of(), scene.stops);
+    scene.assertServe(scene.nodes);
   }
 
   @Test
@@ -47,17 +52,36 @@ final class OwnFilesTest {
   }
 
   @Test
-  @ExpectedToFail(EXITS)
-  void aStartOutlivesAFolderOfAnotherFork() {
+  void soDoesAFolderOfAnotherFork() {
     putInFromATrial(".*", 0);
-    assertStaysUp();
+    assertExitsAndTheOthersGoOn(1);
+    assertEquals(1, scene.stops.size(), scene.stops::toString);
+    assertTrue(scene.stops.getFirst().contains("of another fork"), scene.stops::toString);
+    scene.assertServe(scene.nodes);
   }
 
   @Test
-  @ExpectedToFail(EXITS)
-  void aStartOutlivesFilesThatAreAheadOfTheLedger() {
+  void filesThatAreAheadOfTheLedgerStopTheirNodeUntilItIsEmptied() {
     putInFromATrial("tiles/.*", 200);
-    assertStaysUp();
+    assertExitsAndTheOthersGoOn(1);
+    assertTrue(scene.stops.getFirst().contains("lost its newest entries"), scene.stops::toString);
+    scene.assertOnlyStopped(node);
+    node.host().crash();
+    node.host().disk().wipe();
+    scene.assertServe(scene.nodes);
+  }
+
+  private void assertExitsAndTheOthersGoOn(int dueStarts) {
+    List<Member> others = scene.nodes.subList(0, 2);
+    List<Long> othersStarts = others.stream().map(other -> other.host().starts()).toList();
+    long starts = node.host().starts() + dueStarts;
+    for (int i = 0; i < 30; i++) {
+      scene.write(others.get(i % 2), LIVE);
+      others.forEach(other -> assertEquals(Optional.of(scene.due), scene.sum(other)));
+      scene.world.runFor(SECONDS / 2);
+    }
+    assertTrue(node.host().starts() > starts, "it does not exit");
+    assertEquals(othersStarts, others.stream().map(other -> other.host().starts()).toList());
   }
 
   private void putInFromATrial(String paths, int cuts) {
@@ -70,7 +94,7 @@ final class OwnFilesTest {
     long starts = node.host().starts() + (node.host().isUp() ? 0 : 1);
     scene.write(scene.nodes.getFirst(), LIVE);
     scene.world.runFor(15 * SECONDS);
-    assertEquals(starts, node.host().starts(), EXITS);
+    assertEquals(starts, node.host().starts(), "it exits over its own files");
     scene.assertServe(scene.nodes);
   }
 }

@@ -2,6 +2,7 @@ package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.cluster.Member;
@@ -31,8 +32,17 @@ final class SlowVoterTest {
   }
 
   @Test
-  @ExpectedToFail("the ledger stands still")
-  void aLeaderIsElectedThoughEachSyncTakesFourSeconds() {
-    theOtherTwoElectALeaderThatCommits(1, 4_000);
+  void syncsOfFourSecondsCostNoAnswerAndNoOperator() {
+    var scene = new ForkScene(1, 3);
+    Member leader = scene.health.inLedger("leader").getFirst();
+    List<Member> others = scene.health.inLedger("member");
+    others.getLast().host().setSyncNanos(4 * SECONDS);
+    scene.write(others.getFirst(), ForkScene.LIVE);
+    scene.stop(leader);
+    scene.world.runFor(60 * SECONDS);
+    assertEquals(scene.due, scene.sum(others.getFirst()).orElse(scene.due));
+    others.getLast().host().setSyncNanos(MILLIS);
+    scene.write(others.getFirst(), ForkScene.LIVE);
+    scene.assertServe(others);
   }
 }

@@ -3,7 +3,6 @@ package io.gridfold.sim.identity;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static java.util.stream.Collectors.toSet;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -16,12 +15,12 @@ import io.gridfold.identity.IdentityMessage.AskCluster;
 import io.gridfold.identity.IdentityMessage.TellCluster;
 import io.gridfold.identity.IdentityMessage.TellEmpty;
 import io.gridfold.ledger.LeaderMessage.Join;
-import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -233,8 +232,7 @@ class FoundingTest {
   }
 
   @Test
-  @ExpectedToFail("but its ledger to cluster")
-  void norIfTheFoundingHasStalledForFiveSeconds() {
+  void butOneWhoseFoundingHasStalledStopsRatherThanMixTwoClusters() {
     var scene = new Scene(1, 4);
     Member first = scene.founders.getFirst();
     Host old = scene.nodes.getLast().host();
@@ -255,11 +253,14 @@ class FoundingTest {
         .run(() -> {
           var _ = Scene.service(first).bootstrap(List.of(Service.ANY_CLUSTER));
         });
+    var stops = new ArrayList<String>();
+    scene.founders.forEach(founder -> founder.host().disk().allowStops(stops::add));
     scene.world.runFor(5 * SECONDS);
     old.resume();
     scene.world.runFor(6 * SECONDS);
     scene.world.network().setFilter((_, _, _) -> true);
-    assertDoesNotThrow(() -> scene.world.runFor(30 * SECONDS));
+    scene.world.runFor(30 * SECONDS);
+    assertTrue(stops.getFirst().contains("but its ledger to cluster"), stops::toString);
   }
 
   @Test

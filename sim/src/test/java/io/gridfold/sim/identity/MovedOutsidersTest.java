@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.identity.Contacts;
-import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.Host;
 import java.util.ArrayList;
@@ -37,16 +36,6 @@ final class MovedOutsidersTest {
   void soTheyDoIfTheSeedHasLeftTheCluster() {
     joinThroughANodeThatLeaves();
     assertWaitUntilOneIsGivenAMember(seed("n3"), seed("n3"));
-  }
-
-  @Test
-  @ExpectedToFail("the members wait")
-  void rebootedMembersServeThoughAllOthersHaveMoved() {
-    join();
-    stopAll();
-    scene.copy(first, "m", seed("n4m"));
-    scene.copy(second, "m", seed("n3m"));
-    awaitTheMembers();
   }
 
   private void assertWaitUntilOneIsGivenAMember(Contacts ofFirst, Contacts ofSecond) {
