@@ -12,6 +12,7 @@ from harness.trial import CONTROL, GRIDFOLD, Verdict, new_folder, run
 
 def trial() -> Verdict:
     [a] = grown("a").start()
+    a.options = ["--stay-alone"]
     due = {"x": write(a, 5), "first": 0, "second": write(a, 1, "second", rows=7) if CONTROL else 0}
     older = stop_and_copy(a)[a]
     start(a)
