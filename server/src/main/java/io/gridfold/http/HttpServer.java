@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.http.socket.AcceptAll;
 import io.gridfold.api.Service;
 import io.gridfold.http.client.Audit;
 import io.gridfold.http.client.Tokens;
@@ -31,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP listener. Any thread but the event loops may start and close it. */
 public final class HttpServer implements AutoCloseable {
-  /** A busy loop looks at its listener seldom, just when clients open more connections. */
-  private static final int ACCEPTS_AT_ONCE = 256;
-
   private final ServerState shared;
   private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final Service service;
@@ -63,17 +61,12 @@ public final class HttpServer implements AutoCloseable {
     service.onTokens(settings.tokens().digest());
     var router = new Router(authenticator, Routes.of(settings, service, shared));
     boolean inTurn = settings.tls() != null && limits.hasFilesForLines();
-    int acceptsAtOnce = Math.min(ACCEPTS_AT_ONCE, limits.sockets());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(settings.loops())
             .channel(settings.channelType())
             .option(ChannelOption.SO_REUSEADDR, true)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                inTurn
-                    ? new Greetings.AcceptAll()
-                    : new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(acceptsAtOnce))
+            .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptAll())
             .handler(inTurn ? new Greetings(shared) : new SocketLimit(shared))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(

@@ -17,31 +17,6 @@ public final class Greetings extends SocketLimit {
   /** Few, so that at a full node each shows its token before later ones crowd it out. */
   private static final int A_ROUND = 4;
 
-  /** About 10 ms of work, for which the loop's open connections wait. */
-  private static final int ACCEPTS_A_ROUND = 512;
-
-  /** Netty's epoll would accept only one connection in each round. */
-  public static final class AcceptAll extends DefaultMaxMessagesRecvByteBufAllocator {
-    public AcceptAll() {
-      super(ACCEPTS_A_ROUND);
-    }
-
-    @Override
-    public ExtendedHandle newHandle() {
-      return new MaxMessageHandle() {
-        @Override
-        public int guess() {
-          return 1;
-        }
-
-        @Override
-        public boolean continueReading(UncheckedBooleanSupplier mayHaveMore) {
-          return super.continueReading(UncheckedBooleanSupplier.TRUE_SUPPLIER);
-        }
-      };
-    }
-  }
-
   private final AddressLines<Channel> arrivals;
   private boolean roundIsDue;
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.http.socket.AcceptAll;
 import io.gridfold.env.Meters;
 import io.gridfold.http.MemoryService;
 import io.gridfold.http.TestNode;
@@ -55,7 +56,7 @@ class GreetingsTest {
               .group(loops)
               .channel(EpollServerSocketChannel.class)
               .option(ChannelOption.AUTO_READ, false)
-              .option(ChannelOption.RECVBUF_ALLOCATOR, new Greetings.AcceptAll())
+              .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptAll())
               .handler(new Greetings(shared))
               .childOption(ChannelOption.AUTO_READ, false)
               .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
