@@ -1,25 +1,16 @@
 package io.gridfold.env;
 
-import java.util.concurrent.Executor;
-import java.util.function.IntConsumer;
-
 /**
- * The threads that serve clients, one for each core. They also run small searches, so that a query
- * is read, searched and answered on one thread. Any thread may call.
+ * The threads for small searches, one for each core. They serve no sockets, so no request and no
+ * reply waits for a search. Any thread may call.
  */
 public interface QueryLoops {
-  /** How long a search may keep a loop from its sockets. */
+  /** How long a search may keep a thread from the others. */
   long BRIEF_NANOS = 5 * Tuning.MILLIS;
 
   int count();
 
-  /** Runs a task on a loop, and tells it which: at once, if the caller is one. */
-  void enter(IntConsumer task);
-
-  /** Runs tasks in order, ahead of the searches. */
-  Executor loop(int index);
-
-  /** Queues a search, on the caller's loop if it is one. Any loop that is free may take it. */
+  /** Searches begin in the order given. */
   void queue(Runnable search);
 
   /**
@@ -28,6 +19,12 @@ public interface QueryLoops {
    */
   boolean runBriefly(Runnable part);
 
-  /** The waits of these loops' tasks and searches are counted here. */
+  /**
+   * Runs the last step of a queued search, within about a millisecond. Those of several searches
+   * run together, and so wake the threads that reply only once.
+   */
+  void handOver(Runnable answer);
+
+  /** The waits of the searches are counted here. */
   CoreLoad load();
 }

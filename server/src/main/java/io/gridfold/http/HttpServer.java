@@ -1,6 +1,5 @@
 package io.gridfold.http;
 
-import io.gridfold.http.socket.AcceptAll;
 import io.gridfold.api.Service;
 import io.gridfold.http.client.Audit;
 import io.gridfold.http.client.Tokens;
@@ -11,13 +10,13 @@ import io.gridfold.http.exchange.HttpSettings;
 import io.gridfold.http.exchange.Router;
 import io.gridfold.http.exchange.ServerState;
 import io.gridfold.http.exchange.SocketLimit;
+import io.gridfold.http.socket.AcceptAll;
 import io.gridfold.http.socket.HttpLimits;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;

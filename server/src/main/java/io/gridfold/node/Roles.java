@@ -142,7 +142,7 @@ final class Roles {
         context.map().node(from) instanceof NodeInfo asker && firstReadyAtCut < asker.incarnation();
     aggregator
         .samples()
-        .onAsk(from, ask, ready && established && !aggregator.load(false).isShedding());
+        .onAsk(from, ask, ready && established && !aggregator.gate().isOverloaded());
   }
 
   private CompletableFuture<Export> export(String dataset, List<Box> boxes) {

@@ -1,5 +1,6 @@
 package io.gridfold.query;
 
+import io.gridfold.admission.Asker;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.breakdown.TileTallies;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Totals over some buckets of one dataset. */
 final class AggregateQuestion implements Question {
   private final Loop loop;
+  private final Asker asker;
   private final String dataset;
   private final List<Buckets> parts;
   private final int mostShares;
@@ -38,12 +40,14 @@ final class AggregateQuestion implements Question {
   /** {@code mostShares} bounds a question of many parts. The map bounds any other. */
   AggregateQuestion(
       Loop loop,
+      Asker asker,
       String dataset,
       List<Buckets> parts,
       int mostShares,
       TallyRoom room,
       CompletableFuture<Service.Answer> future) {
     this.loop = loop;
+    this.asker = asker;
     this.mostShares = mostShares;
     this.dataset = dataset;
     this.parts = parts;
@@ -61,6 +65,11 @@ final class AggregateQuestion implements Question {
       }
     }
     return false;
+  }
+
+  @Override
+  public Asker asker() {
+    return asker;
   }
 
   @Override

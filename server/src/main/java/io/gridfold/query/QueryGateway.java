@@ -1,5 +1,6 @@
 package io.gridfold.query;
 
+import io.gridfold.admission.Asker;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.api.Service;
@@ -146,6 +147,15 @@ public final class QueryGateway {
             : List.of());
   }
 
+  /** Whether a small query should be passed on, for the line here. Any thread may ask. */
+  boolean isBetterElsewhere(Asker asker, String dataset, List<Buckets> parts) {
+    return chooser.isCrowdedHere(asker)
+        && !parts.isEmpty()
+        && map instanceof TileMap known
+        && known.someTile(dataset, parts.getFirst().bounds()).stream()
+            .anyMatch(chooser.roomElsewhere::isWorthAsking);
+  }
+
   /** Takes a read, and goes on with its plan if it has one. */
   void admit(Question question, long deadlineNanos, @Nullable Plan plan, boolean large) {
     var read = new Admitted(question, deadlineNanos, large, memory.new Claim());
@@ -174,13 +184,19 @@ public final class QueryGateway {
     if (reads.size() <= MAX_READS && read.claim.trySet(bytes)) {
       return true;
     }
-    aggregator.load(read.large).onReplicaFull();
+    onReplicaFull(read.large);
     read.question
         .future()
         .completeExceptionally(
             Refusals.unlessCutOff(
                 context, Reason.OVERLOADED, "this node has too many queries in hand"));
     return false;
+  }
+
+  private void onReplicaFull(boolean large) {
+    if (large) {
+      aggregator.largeReads().onReplicaFull();
+    }
   }
 
   private void begin(Admitted read) {
@@ -234,7 +250,7 @@ public final class QueryGateway {
       read.question.finish(scatter.id);
       forget(read);
     } else if (scatter != null && scatter.state() == Scatter.State.REFUSED) {
-      aggregator.load(scatter.large).onReplicaFull();
+      onReplicaFull(scatter.large);
       refuse(read, tooManyQueries());
     } else if (scatter != null && scatter.state() == Scatter.State.STUCK) {
       restartsCounter.accept(1);

@@ -1,5 +1,6 @@
 package io.gridfold.query;
 
+import io.gridfold.admission.Asker;
 import io.gridfold.env.NodeId;
 import io.gridfold.reading.Buckets;
 import io.gridfold.tile.TileMessage.Share;
@@ -9,6 +10,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** What a read asks, and what becomes of its answers. One thread uses it at a time. */
 interface Question {
+  default Asker asker() {
+    return Asker.NOBODY;
+  }
+
   /** The buckets that the shares fill; none for a scan. */
   List<Buckets> parts();
 

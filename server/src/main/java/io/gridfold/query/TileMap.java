@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +92,15 @@ final class TileMap {
       throw Refusals.noDataset(name);
     }
     return dataset;
+  }
+
+  /** One of the tiles that a query of the box would ask, if there is any. */
+  OptionalInt someTile(String name, Box box) {
+    var shares = new ArrayList<Share>();
+    if (datasetsByName.get(name) instanceof Dataset dataset) {
+      addShares(dataset, box, 0, shares);
+    }
+    return shares.isEmpty() ? OptionalInt.empty() : OptionalInt.of(shares.getLast().tile());
   }
 
   /** Adds a share for each serving tile that overlaps the retained part of the box. */

@@ -3,6 +3,8 @@ package io.gridfold.runtime;
 import io.gridfold.env.Meters;
 import io.gridfold.env.QueryLoops;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +15,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Scheduler {
   final SharePolicy<Pool> pools;
-  private final ClientLoops loops;
+  private final SearchThreads loops;
+  private final EventLoopGroup sockets;
 
   public Scheduler(int cores, boolean small, Meters meters) {
-    loops = new ClientLoops(cores, SharePolicy.NICE);
+    loops = new SearchThreads(cores, SharePolicy.NICE);
+    sockets =
+        new MultiThreadIoEventLoopGroup(
+            SharePolicy.socketLoops(cores),
+            new DefaultThreadFactory("http", true),
+            HalfOpenEpoll.newFactory());
+    // A thread inherits the priority of the one that starts it, so they start here.
+    sockets.forEach(loop -> loop.execute(() -> {}));
     pools = new SharePolicy<>(loops, small, System::nanoTime, new RealPools(meters));
   }
 
@@ -42,9 +52,9 @@ public final class Scheduler {
     pools.io.execute(() -> Nice.set("C2 Compiler", SharePolicy.LAST_NICE));
   }
 
-  /** The loops for clients' connections. */
+  /** The loops for clients' connections. They never search. */
   public EventLoopGroup connections() {
-    return loops.group;
+    return sockets;
   }
 
   /** For parsing and printing that is too long for a loop, but that a feed may wait for. */

@@ -1,5 +1,6 @@
 package io.gridfold.tile;
 
+import io.gridfold.admission.Asker;
 import io.gridfold.env.Message;
 import io.gridfold.env.Tuning;
 import io.gridfold.peer.Reply;
@@ -27,7 +28,13 @@ public sealed interface TileMessage extends Message {
    * @param leftNanos the time until its request's deadline
    */
   record Read(
-      long read, long cut, List<Share> shares, List<Buckets> parts, boolean large, long leftNanos)
+      long read,
+      long cut,
+      Asker asker,
+      List<Share> shares,
+      List<Buckets> parts,
+      boolean large,
+      long leftNanos)
       implements TileMessage {
     /** A read of more shares than this is large. */
     public static final int SMALL_SHARES = 32;

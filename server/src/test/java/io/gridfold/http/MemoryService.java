@@ -137,7 +137,7 @@ public final class MemoryService implements Service {
 
   @Override
   public CompletableFuture<Answer> aggregate(
-      String dataset, List<Buckets> parts, long waitedNanos) {
+      String dataset, List<Buckets> parts, String token, long waitedNanos) {
     queries.incrementAndGet();
     return answer(() -> {
       List<Totals> totals = parts.stream().map(part -> scan(find(dataset), part)).toList();

@@ -7,35 +7,24 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.Meters;
 import io.gridfold.env.Turn;
+import io.gridfold.http.HttpServer;
+import io.gridfold.http.MemoryService;
+import io.gridfold.http.RawClient;
+import io.gridfold.http.TestNode;
+import io.gridfold.http.client.Tokens;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SchedulerTest {
-  private final ClientLoops loops = new ClientLoops(2, 0);
-
-  @AfterEach
-  void stop() {
-    var _ = loops.group.shutdownGracefully();
-  }
-
-  @Test
-  void aSearchRunsOnTheLoopThatQueuedIt() {
-    var alone = new ClientLoops(1, 0);
-    var same = new CompletableFuture<Boolean>();
-    alone.enter(_ -> {
-      Thread reader = Thread.currentThread();
-      alone.queue(() -> same.complete(reader.equals(Thread.currentThread())));
-    });
-    assertTrue(same.join());
-    var _ = alone.group.shutdownGracefully();
-  }
+  private final SearchThreads loops = new SearchThreads(2, 0);
 
   @Test
   void onlyASmallNodeSealsAtTheFeedsPriority() throws Exception {
@@ -86,40 +75,73 @@ class SchedulerTest {
   }
 
   @Test
-  void aFreeLoopTakesTheSearchesOfABusyOne() {
+  void aFreeThreadTakesTheSearchesThatALongOneHoldsUp() {
     var searcher = new CompletableFuture<Thread>();
     var owner = new CompletableFuture<Thread>();
-    loops
-        .loop(0)
-        .execute(() -> {
-          loops.queue(() -> searcher.complete(Thread.currentThread()));
-          loops.loop(1).execute(() -> {});
-          searcher.join();
-          owner.complete(Thread.currentThread());
-        });
+    loops.queue(() -> {
+      loops.queue(() -> searcher.complete(Thread.currentThread()));
+      while (!searcher.isDone()) {
+        loops.runBriefly(Turn::giveWay);
+      }
+      owner.complete(Thread.currentThread());
+    });
     assertNotEquals(owner.join(), searcher.join());
   }
 
   @Test
-  void aBusyLoopTakesTheOldSearchOfAStalledOne() {
+  void aSearchDoesNotWaitForAThreadThatHangs() throws InterruptedException {
     var searched = new CompletableFuture<Void>();
-    var queued = new CompletableFuture<Void>();
-    loops
-        .loop(0)
-        .execute(() -> {
-          loops.loop(1).execute(() -> searchUntil(searched, queued));
-          queued.join();
-          loops.queue(() -> searched.complete(null));
-          searched.join();
-        });
+    var hangs = new CompletableFuture<Void>();
+    loops.queue(() -> {
+      hangs.complete(null);
+      searched.join();
+    });
+    hangs.join();
+    Thread.sleep(2);
+    loops.queue(() -> searched.complete(null));
     searched.join();
   }
 
-  /** Never leaves its loop without a search of its own. */
-  private void searchUntil(CompletableFuture<Void> end, CompletableFuture<Void> queued) {
+  @Test
+  void anAnswerIsHandedOverThoughTheSearchesNeverEnd() {
+    var answered = new CompletableFuture<Void>();
+    var alone = new SearchThreads(1, 0);
+    alone.queue(() -> {
+      alone.handOver(() -> answered.complete(null));
+      searchUntil(alone, answered);
+    });
+    answered.join();
+  }
+
+  private static void searchUntil(SearchThreads threads, CompletableFuture<Void> end) {
     if (!end.isDone()) {
-      loops.queue(() -> searchUntil(end, queued));
-      queued.complete(null);
+      threads.queue(() -> searchUntil(threads, end));
+    }
+  }
+
+  /** All its searches hang, and the write comes on a connection that has just asked a query. */
+  @Test
+  void aWriteWaitsForNoSearch() throws Exception {
+    var scheduler = new Scheduler(1, false, new PrometheusMeters());
+    var settings = TestNode.settings(scheduler.connections(), Tokens.NONE, 64 << 20);
+    var service = new MemoryService();
+    var written = new CompletableFuture<Void>();
+    var hangs = new CompletableFuture<Void>();
+    scheduler
+        .queryLoops()
+        .queue(() -> {
+          hangs.complete(null);
+          written.join();
+        });
+    hangs.join();
+    String body = TestNode.HEADER + "a,1700000000000,1,2,3\n";
+    try (var server = HttpServer.start(settings, service);
+        var client = new RawClient(new Socket(InetAddress.getLoopbackAddress(), server.port()))) {
+      client.get(TestNode.SPEED + "/aggregate").reply();
+      client.post("Content-Length: " + body.length()).send(body).reply().ok();
+    } finally {
+      written.complete(null);
+      var _ = scheduler.connections().shutdownGracefully();
     }
   }
 

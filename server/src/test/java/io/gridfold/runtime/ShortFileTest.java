@@ -50,7 +50,7 @@ class ShortFileTest {
             null,
             InstantSource.system(),
             new PrometheusMeters(),
-            new ClientLoops(1, 0));
+            new SearchThreads(1, 0));
     // A hot index would answer without the file.
     TileStore store = Stores.of(env, StoreSettings.standard(256 << 20, 0)).create("tile", _ -> {});
     store.add(1, List.of(rows(20_000)));

@@ -97,6 +97,45 @@ class BusyQueriesTest {
     assertTrue(p99Millis(answeredNanos) <= 150, p99Millis(answeredNanos) + " ms");
   }
 
+  /** Every thread is in a search that does not end. */
+  @Test
+  void queriesThatNoThreadReachesEndAtTheirDeadline() {
+    SlowSearches.start(world, Integer.MAX_VALUE, 8 * SECONDS);
+    for (int i = 0; i < 30; i++) {
+      ask(nodes.get(i % 3), 1, _ -> {});
+    }
+    world.runFor(3_600 * MILLIS);
+    assertTrue(refusedNanos.size() >= 30 - 6, refusedNanos.size() + " were refused");
+    SlowSearches.start(world, Integer.MAX_VALUE, 0);
+    world.runFor(10 * SECONDS);
+  }
+
+  /** Most of the flood comes from a peer, which is slow and passes it on. */
+  @Test
+  void oneTokensFloodCostsAnotherNoQuery() {
+    SlowSearches.by(world, host -> host.equals(nodes.getFirst().host()) ? 4 * MILLIS : 2 * MILLIS);
+    var parts = List.of(Buckets.of(Box.ALL));
+    var ages = new ArrayList<Long>();
+    for (int i = 0; i < 300; i++) {
+      Member node = nodes.get(i % 3);
+      world.after(
+          10 * MILLIS * i,
+          () -> {
+            long startNanos = world.nowNanos();
+            var _ =
+                node.service()
+                    .orElseThrow()
+                    .aggregate("d", parts, "other", 0)
+                    .thenRun(() -> ages.add(world.nowNanos() - startNanos));
+          });
+    }
+    offer(nodes.subList(0, 1), 1, 6_000, 3);
+    world.runFor(4 * SECONDS);
+    assertTrue(refusedNanos.size() > 5_000, refusedNanos.size() + " of the flood were refused");
+    assertEquals(300, ages.size());
+    assertTrue(p99Millis(ages) <= 50, p99Millis(ages) + " ms");
+  }
+
   /** It has no searches, so by its wait for a core it would seem the best. */
   @Test
   void aReplicaThatIsFarBehindIsHardlyAsked() {

@@ -29,6 +29,11 @@ public record Client(
     return token == null;
   }
 
+  /** Empty for a stranger. */
+  public String tokenName() {
+    return token == null ? "" : token.name;
+  }
+
   /** The groups that it is in, from the widest to itself. */
   List<Client> groups() {
     return List.of(new Client(token, null, null), new Client(token, address, null), this);

@@ -31,7 +31,7 @@ public final class Usage {
   public record Meter(String dataset, LongConsumer requests, LongConsumer searchNanos) {}
 
   private final Audit audit;
-  private final String name;
+  final String name;
   private final Map<String, Meter> meters = new ConcurrentHashMap<>();
   private final Map<HttpError.Code, AtomicLong> refusals = new ConcurrentSkipListMap<>();
   private final AtomicBoolean beingRefused = new AtomicBoolean();

@@ -4,8 +4,6 @@ import io.gridfold.http.client.Client;
 import io.gridfold.http.socket.AddressLines;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import io.netty.util.UncheckedBooleanSupplier;
 import java.util.concurrent.TimeUnit;
 
 /**

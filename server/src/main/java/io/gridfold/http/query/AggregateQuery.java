@@ -193,7 +193,9 @@ public final class AggregateQuery {
   /** Before a scan it asks for the totals, which show quickly whether that would be too long. */
   CompletableFuture<Answered> ask(Service service, Exchange exchange, long waitedNanos) {
     var whole = new CompletableFuture<Answered>();
-    CompletableFuture<Service.Answer> totals = service.aggregate(dataset, parts(null), waitedNanos);
+    String token = exchange.client.tokenName();
+    CompletableFuture<Service.Answer> totals =
+        service.aggregate(dataset, parts(null), token, waitedNanos);
     if (extras.isEmpty()) {
       then(
           whole,
@@ -219,7 +221,7 @@ public final class AggregateQuery {
         first -> {
           var _ = requireFew(first);
           long sinceNanos = System.nanoTime() - arrivedAtNanos;
-          then(whole, service.aggregate(dataset, parts(breakdown), sinceNanos), addUp);
+          then(whole, service.aggregate(dataset, parts(breakdown), token, sinceNanos), addUp);
         });
     return whole;
   }

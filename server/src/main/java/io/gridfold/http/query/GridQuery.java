@@ -61,7 +61,10 @@ public record GridQuery(
     exchange.lease.resize((long) columns * rows * TOTALS_BYTES_A_CELL);
     exchange.await(
         service.aggregate(
-            dataset, scope.divide(columns, rows, range.edges()), exchange.waitedNanos()),
+            dataset,
+            scope.divide(columns, rows, range.edges()),
+            exchange.client.tokenName(),
+            exchange.waitedNanos()),
         answer -> {
           exchange.permit.searched(answer);
           scope.tags().requireUnchanged();

@@ -136,7 +136,7 @@ public record PiecesQuery(
             .map(piece -> piece.during(times[0], times[1], panes).selecting(values))
             .toList();
     exchange.await(
-        service.aggregate(dataset, parts, exchange.waitedNanos()),
+        service.aggregate(dataset, parts, exchange.client.tokenName(), exchange.waitedNanos()),
         answer -> {
           exchange.permit.searchedPieces(answer, cells());
           long cells = 0;

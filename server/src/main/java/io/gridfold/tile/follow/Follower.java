@@ -225,6 +225,11 @@ public final class Follower {
 
   /** The version at a cut that it has reached, or null if that is no longer kept. */
   public @Nullable TileVersion versionAt(long cut) {
+    return keptAt(cut) instanceof KeptVersion kept ? kept.get() : null;
+  }
+
+  /** The same for a search that may have to wait. */
+  public @Nullable KeptVersion keptAt(long cut) {
     rearrange();
     return gaps.countsAt(tile, cut) == cut ? versions.at(cut) : null;
   }

@@ -1,14 +1,17 @@
 package io.gridfold.tile.follow;
 
+import io.gridfold.env.HeapArrays;
 import io.gridfold.env.Tuning;
 import io.gridfold.peer.Retry;
 import io.gridfold.store.TileVersion;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's versions of the last two seconds, or fewer while memory is short. Each holds from its
- * cut until the next. Owned by the main loop.
+ * cut until the next. One that reads still hold is then set aside for them, and {@link #heldBytes}
+ * counts it. Owned by the main loop.
  */
 public final class Versions {
   /** A query's second attempt must still find its cut. */
@@ -20,26 +23,37 @@ public final class Versions {
   private static final class Kept {
     final long cut;
     final long atNanos;
-    TileVersion version;
+    final KeptVersion version;
 
     /** The heap that no later version needs, or -1 while the next may yet be rearranged. */
     long ownBytes = -1;
 
     Kept(long cut, TileVersion version, long atNanos) {
       this.cut = cut;
-      this.version = version;
+      this.version = new KeptVersion(version);
       this.atNanos = atNanos;
+    }
+
+    long bytesBeyond(Kept next) {
+      return arrays().bytesBeyond(next.arrays());
+    }
+
+    private HeapArrays arrays() {
+      return Objects.requireNonNull(version.get()).heapArrays();
     }
   }
 
   private final ArrayDeque<Kept> kept = new ArrayDeque<>();
+
+  /** Older than those kept, the oldest first. No new read finds them. */
+  private final ArrayDeque<Kept> held = new ArrayDeque<>(0);
 
   void add(long cut, TileVersion version, long nowNanos) {
     kept.add(new Kept(cut, version, nowNanos));
   }
 
   boolean isSingle() {
-    return kept.size() == 1;
+    return kept.size() == 1 && held.isEmpty();
   }
 
   long newestCut() {
@@ -48,11 +62,11 @@ public final class Versions {
 
   /** Swaps the newest version for one with the same readings. */
   void rearrange(TileVersion version) {
-    kept.getLast().version = version;
+    kept.getLast().version.set(version);
   }
 
   /** The version at a cut, or null if it is older than those kept. */
-  @Nullable TileVersion at(long cut) {
+  @Nullable KeptVersion at(long cut) {
     for (Kept version : kept.reversed()) {
       if (version.cut <= cut) {
         return version.version;
@@ -76,7 +90,7 @@ public final class Versions {
     if (one.ownBytes >= 0) {
       return one.ownBytes;
     }
-    long bytes = one.version.heapArrays().bytesBeyond(next.version.heapArrays());
+    long bytes = one.bytesBeyond(next);
     one.ownBytes = next.equals(kept.getLast()) ? -1 : bytes;
     return bytes;
   }
@@ -86,12 +100,53 @@ public final class Versions {
     long freed = 0;
     while (freed < wantedBytes && removeReplaced(nowNanos - LEAST_NANOS) instanceof Kept gone) {
       freed += ownBytes(gone, kept.getFirst());
+      letGo(gone);
+    }
+    return freed;
+  }
+
+  /** The heap that only the versions which are set aside for reads keep. */
+  public long heldBytes() {
+    long bytes = 0;
+    Kept later = kept.getFirst();
+    for (Kept earlier : held.reversed()) {
+      bytes += earlier.bytesBeyond(later);
+      later = earlier;
+    }
+    return bytes;
+  }
+
+  /**
+   * Takes versions from their reads, to free so many of the {@link #heldBytes}. Returns about how
+   * many it has. The newest go first and the oldest stays, so that some reads always end.
+   */
+  public long freeHeld(long wantedBytes) {
+    long freed = 0;
+    while (freed < wantedBytes && held.size() > 1) {
+      Kept gone = held.removeLast();
+      Kept later = kept.getFirst();
+      Kept earlier = held.getLast();
+      freed += gone.bytesBeyond(later) + earlier.bytesBeyond(gone) - earlier.bytesBeyond(later);
+      gone.version.set(null);
     }
     return freed;
   }
 
   void expire(long nowNanos) {
-    while (removeReplaced(nowNanos - KEEP_NANOS) != null) {}
+    for (int i = held.size(); i > 0; i--) {
+      letGo(held.remove());
+    }
+    while (removeReplaced(nowNanos - KEEP_NANOS) instanceof Kept gone) {
+      letGo(gone);
+    }
+  }
+
+  private void letGo(Kept old) {
+    if (old.version.isHeld()) {
+      held.add(old);
+    } else {
+      old.version.set(null);
+    }
   }
 
   /** Removes the oldest, if the next had come by a time. */

@@ -1,16 +1,20 @@
 package io.gridfold.tile.read;
 
-import io.gridfold.admission.LoadShedder;
+import io.gridfold.admission.Asker;
+import io.gridfold.admission.LargeReads;
+import io.gridfold.admission.QueryGate;
 import io.gridfold.breakdown.BreakdownVisitor;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.OutdatedException;
+import io.gridfold.env.Pacer;
 import io.gridfold.env.QueryLoops;
 import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
+import io.gridfold.store.TileVersion;
 import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
@@ -27,7 +31,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
- * Computes totals off the main loop. A small read runs on a query loop. One that is large, or turns
+ * Computes totals off the main loop. A small read waits at the gate. One that is large, or turns
  * out to be, runs on all the threads for large queries, and takes turns with others between its
  * shares. Any thread may call.
  */
@@ -37,12 +41,14 @@ public final class Aggregator {
 
   private static final long TURN_NANOS = 2 * Tuning.MILLIS;
   private static final long LONG_TURN_NANOS = 50 * Tuning.MILLIS;
+  private static final long SWEEP_NANOS = 250 * Tuning.MILLIS;
 
   private final Context context;
   private final IntSupplier coldRanks;
   private final QueryLoops loops;
-  private final LoadShedder small;
-  private final LoadShedder large;
+  private final QueryGate gate;
+  private final LargeReads large;
+  private final Pacer sweeper;
   private final RegionRoom regions;
   private final TallyPool tallies;
   private final SearchSamples samples;
@@ -58,8 +64,9 @@ public final class Aggregator {
     loops = context.env().queryLoops();
     int cores = loops.count();
     long memoryBytes = context.tuning().memoryBytes();
-    small = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.small(cores, memoryBytes));
-    large = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.large(cores));
+    gate = new QueryGate(context.loop(), loops, memoryBytes);
+    large = new LargeReads(context::nowNanos, cores);
+    sweeper = new Pacer(context.loop(), () -> SWEEP_NANOS, this::sweep);
     regions = new RegionRoom(memoryBytes);
     tallies = new TallyPool(memoryBytes / 4 / BreakdownVisitor.HEAP_BYTES_A_WORD, cores);
     samples = new SearchSamples(context);
@@ -72,17 +79,31 @@ public final class Aggregator {
             "Queries that found too many waiting for a core.");
   }
 
-  public LoadShedder load(boolean isLarge) {
-    return isLarge ? large : small;
+  public QueryGate gate() {
+    return gate;
+  }
+
+  public LargeReads largeReads() {
+    return large;
+  }
+
+  /** How long a new read would wait for a core. A line in overload only seems short. */
+  public long waitNanos(boolean isLarge) {
+    return isLarge
+        ? large.waitNanos()
+        : Math.max(gate.waitNanos(), gate.isOverloaded() ? QueryGate.TARGET_NANOS : 0);
   }
 
   public SearchSamples samples() {
     return samples;
   }
 
+  /** Only in overload does a refusal show that slowing the writes would be in vain. */
   public void onTurnedAway() {
     turnedAwayCounter.accept(1);
-    loops.load().onQueryRefused();
+    if (gate.isOverloaded() || large.isFull()) {
+      loops.load().onQueryRefused();
+    }
   }
 
   /** The numbers of the shares for which an earlier copy of the read is still being computed. */
@@ -97,6 +118,15 @@ public final class Aggregator {
   void start(NodeId from, Read read, List<Pinned> shares, long deadlineNanos) {
 
     new Job(from, read, shares, read.large(), deadlineNanos).start();
+    sweeper.later();
+  }
+
+  /** Ends the jobs whose time is up, even if no thread reaches them. */
+  private void sweep() {
+    jobs.values().stream().flatMap(List::stream).forEach(job -> job.hasTime(0));
+    if (!jobs.isEmpty()) {
+      sweeper.later();
+    }
   }
 
   void cancel(long read) {
@@ -109,9 +139,7 @@ public final class Aggregator {
    */
   public List<Result> searchBriefly(List<Pinned> shares, List<Buckets> parts) {
     var results = new ArrayList<Result>(shares.size());
-    long startedAtNanos = context.nowNanos();
     loops.runBriefly(() -> shares.forEach(pinned -> results.add(compute(pinned, parts))));
-    small.charge(context.nowNanos() - startedAtNanos);
     return results;
   }
 
@@ -121,13 +149,16 @@ public final class Aggregator {
   }
 
   private Result compute(Pinned pinned, List<Buckets> parts, TallyPool.Borrower read) {
+    if (!(pinned.version() instanceof TileVersion version)) {
+      return Result.of(pinned.share(), Outcome.OUTDATED);
+    }
     long startedAtNanos = context.nowNanos();
     long cpuNanos = context.loop().cpuNanos();
     Buckets buckets = parts.get(pinned.share().part());
     samples.note(pinned.share(), parts);
     long[] packed;
     try (var room = tallies.new Loan(read)) {
-      packed = pinned.version().packed(pinned.share().clip(), buckets, room);
+      packed = version.packed(pinned.share().clip(), buckets, room);
     } catch (TallyPool.Crowded _) {
       return Result.of(pinned.share(), Outcome.OVERLOADED);
     } catch (DamagedFileException damage) {
@@ -148,12 +179,11 @@ public final class Aggregator {
     return new Result(pinned.share().number(), Outcome.DONE, packed);
   }
 
-  private final class Job {
+  private final class Job implements QueryGate.Search {
     private final NodeId from;
     private final Read read;
     private final List<Pinned> shares;
     private final boolean isLarge;
-    private final LoadShedder load;
     private final long deadlineNanos;
     private final AtomicInteger threads = new AtomicInteger();
     private final AtomicInteger begun = new AtomicInteger();
@@ -171,7 +201,6 @@ public final class Aggregator {
       this.shares = shares;
       this.isLarge = isLarge;
       this.deadlineNanos = deadlineNanos;
-      load = load(isLarge);
       regionBytes =
           read.large() && !from.equals(context.self()) ? RegionRoom.bytesOf(read.parts()) : 0;
     }
@@ -179,19 +208,20 @@ public final class Aggregator {
     void start() {
       // An ordinary query that turns out long is not refused for a flood of huge ones.
       boolean turnedLarge = isLarge && !Read.isLarge(read.parts());
-      if (!(turnedLarge ? load.admitFavoured() : load.admit())) {
+      if (isLarge ? !large.admit(turnedLarge) : gate.refuses(read.asker())) {
         turnAway();
         return;
       }
       if (regionBytes > 0 && !regions.take(regionBytes)) {
-        load.release(false);
+        large.release(false);
         turnAway();
         return;
       }
+      shares.forEach(pinned -> pinned.kept().hold());
       jobs.merge(
           read.read(), List.of(this), (a, b) -> Stream.concat(a.stream(), b.stream()).toList());
       if (!isLarge) {
-        loops.queue(this::runSmall);
+        gate.enter(this);
         return;
       }
       // Pieces that are kept take little time, and would crowd the loops if they took every core.
@@ -210,18 +240,39 @@ public final class Aggregator {
       context.env().heavy().execute(this::takeTurn);
     }
 
-    private void runSmall() {
-      if (!hasTime(0)) {
-        return;
-      }
+    @Override
+    public Asker asker() {
+      return read.asker();
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return deadlineNanos;
+    }
+
+    @Override
+    public boolean isWanted() {
+      return !ended.get();
+    }
+
+    @Override
+    public void run() {
       begun.set(shares.size());
       List<Result> results = searchBriefly(shares, read.parts());
-      if (end()) {
+      if (!ended.get()) {
         reply(results);
         if (results.size() < shares.size()) {
           var rest = shares.subList(results.size(), shares.size());
           new Job(from, read, rest, true, deadlineNanos).start();
         }
+        end();
+      }
+    }
+
+    @Override
+    public void refuse() {
+      if (end()) {
+        turnAway();
       }
     }
 
@@ -259,7 +310,7 @@ public final class Aggregator {
           roomBytes -= (long) Long.BYTES * results.getLast().totals().length;
         }
       }
-      load.charge(context.nowNanos() - startedAtNanos);
+      large.charge(context.nowNanos() - startedAtNanos);
       if (results.isEmpty()) {
         return;
       }
@@ -282,8 +333,8 @@ public final class Aggregator {
 
     /** Turns the job away if it has less time left than this. */
     private boolean hasTime(long neededNanos) {
-      if (deadlineNanos - context.nowNanos() < neededNanos && end()) {
-        turnAway();
+      if (deadlineNanos - context.nowNanos() < neededNanos) {
+        refuse();
       }
       return !ended.get();
     }
@@ -300,7 +351,7 @@ public final class Aggregator {
     private void reply(List<Result> results) {
       if (!results.isEmpty()) {
         context.send(
-            from, new Results(read.read(), results, load.waitNanos(), coldRanks.getAsInt()));
+            from, new Results(read.read(), results, waitNanos(isLarge), coldRanks.getAsInt()));
       }
     }
 
@@ -309,7 +360,10 @@ public final class Aggregator {
       if (ended.getAndSet(true)) {
         return false;
       }
-      load.release(begun.get() > 0);
+      if (isLarge) {
+        large.release(begun.get() > 0);
+      }
+      shares.forEach(pinned -> pinned.kept().release());
       letGo();
       jobs.computeIfPresent(
           read.read(),

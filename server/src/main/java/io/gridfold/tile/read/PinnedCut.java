@@ -2,8 +2,8 @@ package io.gridfold.tile.read;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
-import io.gridfold.store.TileVersion;
 import io.gridfold.tile.TileMessage.Share;
+import io.gridfold.tile.follow.KeptVersion;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -15,7 +15,7 @@ public final class PinnedCut {
   /** A replica that has reached the cut, and the box in which it is whole. */
   record Held(
       Box kept,
-      TileVersion version,
+      KeptVersion version,
       AtomicLong queryNanos,
       Consumer<DamagedFileException> onDamage) {}
 

@@ -4,13 +4,13 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.Peers;
-import io.gridfold.store.TileVersion;
 import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
 import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.tile.TileMessage.Share;
 import io.gridfold.tile.follow.Follower;
+import io.gridfold.tile.follow.KeptVersion;
 import io.gridfold.tile.replica.Replica;
 import io.gridfold.tile.replica.Tiles;
 import java.util.ArrayList;
@@ -98,7 +98,7 @@ public final class ReadServer {
         if (follower.isCurrent()) {
           awaited.add(replica.id());
         }
-      } else if (follower.versionAt(cut) instanceof TileVersion version) {
+      } else if (follower.keptAt(cut) instanceof KeptVersion version) {
         held.put(
             replica.id(),
             new PinnedCut.Held(replica.kept, version, replica.queryNanos, follower.onDamage));
@@ -171,7 +171,7 @@ public final class ReadServer {
           || !follower.hasReached(read.cut())) {
         results.add(Result.of(share, Outcome.ABSENT));
       } else if (replica.kept.contains(share.clip())
-          && follower.versionAt(read.cut()) instanceof TileVersion version) {
+          && follower.keptAt(read.cut()) instanceof KeptVersion version) {
         pinned.add(new Pinned(share, version, replica.queryNanos, follower.onDamage));
       } else {
         results.add(Result.of(share, Outcome.OUTDATED));

@@ -10,6 +10,7 @@ import io.gridfold.tile.TileMessage.AskSearches;
 import io.gridfold.tile.TileMessage.Search;
 import io.gridfold.tile.TileMessage.Searches;
 import io.gridfold.tile.follow.Follower;
+import io.gridfold.tile.follow.KeptVersion;
 import io.gridfold.tile.replica.Replica;
 import io.gridfold.tile.replica.Tiles;
 import java.util.ArrayList;
@@ -151,7 +152,10 @@ public final class Rehearsal {
           && replica.follower instanceof Follower follower) {
         var pinned =
             new Pinned(
-                search.share(), follower.store.current(), new AtomicLong(), follower.onDamage);
+                search.share(),
+                new KeptVersion(follower.store.current()),
+                new AtomicLong(),
+                follower.onDamage);
         trials.add(new Trial(pinned, search.parts(), sample.spanNanos()));
       }
     }

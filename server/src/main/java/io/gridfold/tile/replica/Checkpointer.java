@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 
 /**
@@ -138,21 +139,41 @@ public final class Checkpointer {
     }
   }
 
-  /** Old versions have what is left of the share. Those that keep most go first. */
+  /**
+   * Old versions have what is left of the share, and those that reads hold have the share of
+   * waiting searches besides. Those that keep most go first.
+   */
   private void trimVersions(List<Replica> held) {
+    long leftBytes = shareBytes() - memoryBytes - borrowedBytes;
+    long heldRoom = context.tuning().bytesFor(HeapShare.WAITING_SEARCHES);
+    long heldBytes =
+        trim(held, Versions::heldBytes, Versions::freeHeld, heldRoom + Math.max(0, leftBytes));
+    trim(
+        held,
+        Versions::oldBytes,
+        (versions, bytes) -> versions.free(bytes, context.nowNanos()),
+        leftBytes - Math.max(0, heldBytes - heldRoom));
+  }
+
+  /** Frees what is over the room, as far as it can. Returns the bytes that remain. */
+  private long trim(
+      List<Replica> held,
+      ToLongFunction<Versions> size,
+      ToLongBiFunction<Versions, Long> free,
+      long roomBytes) {
     record Old(Versions versions, long bytes) {}
     List<Old> all =
         held.stream()
             .map(replica -> follower(replica).versions)
-            .map(versions -> new Old(versions, versions.oldBytes()))
+            .map(versions -> new Old(versions, size.applyAsLong(versions)))
             .filter(old -> old.bytes > 0)
             .sorted(Comparator.comparingLong(old -> -old.bytes))
             .toList();
-    long excess =
-        all.stream().mapToLong(Old::bytes).sum() + memoryBytes + borrowedBytes - shareBytes();
+    long bytes = all.stream().mapToLong(Old::bytes).sum();
     for (Old old : all) {
-      excess -= old.versions.free(Math.min(excess, old.bytes), context.nowNanos());
+      bytes -= free.applyAsLong(old.versions, Math.min(bytes - roomBytes, old.bytes));
     }
+    return bytes;
   }
 
   boolean hurry(Replica replica) {

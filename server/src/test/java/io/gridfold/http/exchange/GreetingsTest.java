@@ -5,12 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.gridfold.http.socket.AcceptAll;
 import io.gridfold.env.Meters;
 import io.gridfold.http.MemoryService;
 import io.gridfold.http.TestNode;
 import io.gridfold.http.client.Client;
 import io.gridfold.http.client.Tokens;
+import io.gridfold.http.socket.AcceptAll;
 import io.gridfold.http.socket.AddressLines;
 import io.gridfold.http.socket.HttpLimits;
 import io.gridfold.runtime.HalfOpenEpoll;

@@ -1,5 +1,6 @@
 package io.gridfold.sim.fault;
 
+import io.gridfold.env.Message;
 import io.gridfold.reading.Buckets;
 import io.gridfold.sim.world.Costly;
 import io.gridfold.sim.world.Host;
@@ -32,17 +33,20 @@ public final class SlowSearches {
 
   private static void charge(World world, ToLongBiFunction<Host, Buckets> cost) {
     world.setSearchCost(cost);
-    world
-        .network()
-        .setWrapper((host, message) ->
-            message instanceof Read read
-                ? new Read(
-                    read.read(),
-                    read.cut(),
-                    read.shares(),
-                    new Costly<>(host, read.parts(), part -> cost.applyAsLong(host, part)),
-                    read.large(),
-                    read.leftNanos())
-                : message);
+    world.network().setWrapper((host, message) -> priced(world, host, message));
+  }
+
+  /** Gives a read the world's cost of a search, on the host that it has reached. */
+  public static Message priced(World world, Host host, Message message) {
+    return message instanceof Read read
+        ? new Read(
+            read.read(),
+            read.cut(),
+            read.asker(),
+            read.shares(),
+            new Costly<>(host, read.parts(), part -> world.searchCost().applyAsLong(host, part)),
+            read.large(),
+            read.leftNanos())
+        : message;
   }
 }

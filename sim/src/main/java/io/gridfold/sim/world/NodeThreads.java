@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +29,10 @@ public final class NodeThreads {
   @Nullable SimThread running;
 
   private final Compiler compiler;
-  private final SimClientLoops loops;
+  private final List<SimSocketLoop> sockets;
   private final List<Runnable> afterLaunch = new ArrayList<>();
   private int launching;
+  private int requests;
   private double missedPages;
   private long cacheSizedAtNanos;
 
@@ -41,7 +43,11 @@ public final class NodeThreads {
     Hardware.Spec spec = hardware.spec;
     Cost.Launch launch = spec.small() ? Cost.Launch.SMALL : Cost.Launch.LARGE;
     compiler = new Compiler(this, launch);
-    loops = new SimClientLoops(this, spec.nodeCores());
+    sockets =
+        Stream.generate(() -> new SimSocketLoop(this))
+            .limit(SharePolicy.socketLoops(spec.nodeCores()))
+            .toList();
+    var loops = new SimSearchThreads(this, spec.nodeCores());
     var pools = new SharePolicy<>(loops, spec.small(), process::nanoTime, new Pools());
     pools.folding.stepped = true;
     pools.catchUp.stepped = true;
@@ -69,7 +75,8 @@ public final class NodeThreads {
 
   /** Has a client loop read a request. The task is given that loop, for the reply. */
   public void onRequest(Consumer<Executor> read) {
-    loops.onSocket(read);
+    SimSocketLoop loop = sockets.get(requests++ % sockets.size());
+    loop.execute(() -> read.accept(loop));
   }
 
   public void putCompilerLast() {

@@ -3,44 +3,29 @@ package io.gridfold.sim.world;
 import io.gridfold.env.CoreLoad;
 import io.gridfold.env.QueryLoops;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.function.IntConsumer;
 
 /**
  * Two query loops, each with a core of its own for what its searches are charged. The world owns
  * it.
  */
 final class SimQueryLoops implements QueryLoops {
+  private static final int COUNT = 2;
   private static final long USUAL_WAIT_NANOS = 100_000;
   private static final double OVERRUN_CHANCE = 0.02;
 
   private final SimProcess process;
-  private final List<SimLoop> loops;
   private final ArrayDeque<Runnable> searches = new ArrayDeque<>();
   private final CoreLoad load;
   private int busy;
 
   SimQueryLoops(SimProcess process) {
     this.process = process;
-    loops = List.of(new SimLoop(process), new SimLoop(process));
     load = new CoreLoad(process::nanoTime, () -> process.host.cpuNanos);
   }
 
   @Override
   public int count() {
-    return loops.size();
-  }
-
-  @Override
-  public void enter(IntConsumer task) {
-    int index = process.world.random().nextInt(loops.size());
-    loops.get(index).execute(() -> task.accept(index));
-  }
-
-  @Override
-  public Executor loop(int index) {
-    return loops.get(index);
+    return COUNT;
   }
 
   @Override
@@ -50,7 +35,7 @@ final class SimQueryLoops implements QueryLoops {
       load.onBegin(readyAtNanos, process.nanoTime());
       search.run();
     });
-    if (busy < loops.size()) {
+    if (busy < COUNT) {
       busy++;
       searchAfter(process.delayNanos(USUAL_WAIT_NANOS, process.host.stallNanos / 10));
     }
@@ -74,6 +59,11 @@ final class SimQueryLoops implements QueryLoops {
   @Override
   public boolean runBriefly(Runnable part) {
     return !process.world.chance(OVERRUN_CHANCE) && process.runBriefly(part);
+  }
+
+  @Override
+  public void handOver(Runnable answer) {
+    answer.run();
   }
 
   @Override

@@ -1,0 +1,13 @@
+package io.gridfold.admission;
+
+/**
+ * Whose a query is, when the searching is shared out. The numbers are hashes of names, so they mean
+ * the same on every node. Two names with one hash only share a line.
+ */
+public record Asker(int token, int dataset) {
+  public static final Asker NOBODY = new Asker(0, 0);
+
+  public static Asker of(String token, String dataset) {
+    return new Asker(token.hashCode(), dataset.hashCode());
+  }
+}
