@@ -42,7 +42,7 @@ public final class HistoryBench {
   static final int MINUTES = Integer.getInteger("minutes", 420);
   static final long UNTIL = ORIGIN + Integer.getInteger("until", MINUTES) * MINUTE;
   static final World WORLD = new World(Workload.kestrel(1).world());
-  static final Fleet FLEET = new Fleet(0, Integer.getInteger("cars", 2_000_000), 5_000, ORIGIN);
+  static final Fleet FLEET = new Fleet(0, Integer.getInteger("cars", 2_000_000), 5_000, ORIGIN, 0, 0, false);
   static final List<String> URLS = List.of(System.getProperty("urls", "").split(","));
   static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   static final byte[] HEADER = "sensor,time,lat,lon,value\n".getBytes(StandardCharsets.US_ASCII);

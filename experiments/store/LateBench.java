@@ -77,7 +77,7 @@ public final class LateBench {
     building.reset();
     long rowsBefore = tiles.stream().mapToLong(tile -> tile.store.size().rows()).sum();
     var mix = new QueryMix(WORLD, WORKLOAD.queries(), START, 1, STORM > 0);
-    var away = new Fleet(Car.FIRST_IN_STORM, (int) Math.max(1, 400_000 * STORM), PERIOD, START - TICKS * PERIOD);
+    var away = new Fleet(Car.FIRST_IN_STORM, (int) Math.max(1, 400_000 * STORM), PERIOD, START - TICKS * PERIOD, 0, 0, false);
     long queriesAStep = Math.round((STORM > 0 ? STORM : 4) * 2_000 / 3 * STEP / 1000);
     long adding = 0;
     long digest = 0;

@@ -75,7 +75,7 @@ public final class StoreBench {
   static final World WORLD =
       new World(Boolean.getBoolean("crowd") ? WORKLOAD.world().withCrowd() : WORKLOAD.world());
   static final ThreadMXBean THREAD = ManagementFactory.getThreadMXBean();
-  static final Fleet FLEET = new Fleet(0, CARS, PERIOD, ORIGIN);
+  static final Fleet FLEET = new Fleet(0, CARS, PERIOD, ORIGIN, 0, 0, false);
   static final ThreadLocal<ArrayDeque<Runnable>> TASKS = ThreadLocal.withInitial(ArrayDeque::new);
   static final LongAdder[] ROWS = {new LongAdder(), new LongAdder()};
   static final LongAdder[] ADD_NANOS = {new LongAdder(), new LongAdder()};

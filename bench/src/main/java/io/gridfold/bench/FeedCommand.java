@@ -75,7 +75,7 @@ public final class FeedCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     PrintWriter out = spec.commandLine().getOut();
     List<URI> urls = remote.urls.isEmpty() ? List.of(LOCAL) : remote.urls;
-    var world = new World(cars.world(scale), tags);
+    var world = new World(cars.world(scale), tags, FleetOptions.cars(scale));
     if (tags) {
       try (var api = new Api(remote.access(urls, dataset))) {
         api.put(0, "/v1/datasets/" + dataset + "/tags", TAGS);

@@ -27,7 +27,9 @@ public final class FleetOptions {
           "Draw the whole workload from the seed, in place of Kestrel's. Other options override the draw.")
   private boolean draw;
 
-  @Option(names = "--crowd", description = "A third of the cars are in one district throughout.")
+  @Option(
+      names = "--crowd",
+      description = "A third of the cars, but 2 million at most, are in one district throughout.")
   private boolean crowd;
 
   @Option(names = "--decimals", paramLabel = "N", description = "The values' decimals, 0 to 6 (1).")

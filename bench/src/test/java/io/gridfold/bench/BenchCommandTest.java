@@ -320,7 +320,12 @@ class BenchCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", STORM + " --datasets 3"})
+  @ValueSource(
+      strings = {
+        "",
+        STORM + " --datasets 3",
+        " --phases 500ms:10-200,500ms:100:3:burst --self-warm-up 0"
+      })
   void partsCheckEachOthersReadingsAndMergeTheirResults(String options) throws Exception {
     int port;
     try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

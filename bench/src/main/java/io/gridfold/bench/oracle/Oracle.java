@@ -51,7 +51,7 @@ public final class Oracle {
               .toArray(Expectation[]::new);
       Box[] boxes =
           Arrays.stream(asked).map(each -> each.answer().query().box()).toArray(Box[]::new);
-      var byTick = new Reading[Math.toIntExact(fleet.ticksWithin(receipts.sentSlots(), 0))];
+      var byTick = new Reading[Math.toIntExact(fleet.ticksWithin(receipts.sentSlots(), 0) + 1)];
       for (int index = share; index < fleet.cars(); index += SHARES) {
         Car car = fleet.car(world, index);
         List<Box> reach = car.reach();

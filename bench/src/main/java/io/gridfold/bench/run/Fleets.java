@@ -79,7 +79,8 @@ final class Fleets {
                 periodMillis,
                 originMillis + phaseMillis,
                 dataset,
-                storedTicks));
+                storedTicks,
+                storedTicks == 0));
       }
     }
     nextCar += cars;

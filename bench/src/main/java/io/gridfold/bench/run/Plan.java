@@ -36,7 +36,7 @@ public record Plan(
   /** No reading is older than this when it is due. */
   public Duration lateness() {
     return Duration.ofMillis(
-        Math.max(world().lateByMillis(), PERIOD_MILLIS) + world().delayMillis());
+        Math.max(world().lateByMillis(), 2 * PERIOD_MILLIS) + world().delayMillis());
   }
 
   /** How far back the usual writes and queries reach. */

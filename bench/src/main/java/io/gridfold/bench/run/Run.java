@@ -70,7 +70,7 @@ public final class Run {
     this.monitor = monitor;
     this.meeting = meeting;
     this.log = log;
-    this.world = new World(plan.world());
+    this.world = new World(plan.world(), false, plan.cars());
     this.mix = mix(plan.workload().queries(), false);
     this.fleets = new Fleets(traffic, world, meeting, plan.datasets());
     this.draws = new SplittableRandom(plan.world().seed() * meeting.parts() + meeting.part());
@@ -300,7 +300,7 @@ public final class Run {
     return meeting.gather(own, Verdict.class).stream().reduce(Verdict.NONE, Verdict::plus);
   }
 
-  /** A third of the cars, or all, move into one district, and half of the queries follow them. */
+  /** The crowd, or all cars, move into one district, and half of the queries follow them. */
   void crowd(boolean allCars) throws IOException, InterruptedException {
     long fromMillis = meeting.agree(Clock.millis() + 1_000);
     world.crowdFrom(fromMillis);

@@ -39,7 +39,7 @@ public final class Car {
   }
 
   boolean joinsCrowd() {
-    return number % 3 == 0;
+    return world.joinsCrowd(number);
   }
 
   private long inCrowdFromMillis() {

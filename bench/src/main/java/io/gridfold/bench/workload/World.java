@@ -11,6 +11,9 @@ public final class World {
   private static final Box CONTINENT = new Box(-90_000_000, 370_000_000, 300_000_000, 600_000_000);
   private static final int STORM_CITIES = 3;
 
+  /** They write 400,000 readings a second into one district. */
+  private static final long MOST_IN_CROWD = 2_000_000;
+
   /**
    * What defines a world.
    *
@@ -46,14 +49,17 @@ public final class World {
   private final City[] cityByDraw = new City[1 << 16];
   private final int stormDraws;
   private final boolean hasTags;
+  private final long crowdIsOf;
   private volatile long crowdFromMillis;
   private volatile long allCarsFromMillis = Long.MAX_VALUE;
 
   public World(Settings settings) {
-    this(settings, false);
+    this(settings, false, 0);
   }
 
-  public World(Settings settings, boolean hasTags) {
+  /** The size of the fleet decides what share of any cars is in the crowd. */
+  public World(Settings settings, boolean hasTags, int fleetCars) {
+    this.crowdIsOf = Math.max(fleetCars, 3 * MOST_IN_CROWD);
     this.hasTags = hasTags;
     this.settings = settings;
     crowdFromMillis = settings.crowded() ? Long.MIN_VALUE : Long.MAX_VALUE;
@@ -79,11 +85,17 @@ public final class World {
   }
 
   /**
-   * Moves a third of the cars into one district, for good. Call it once, with a time that no
-   * reading has reached yet, so that every reading stays what it was when it was sent.
+   * Moves a third of the cars, but 2 million of the fleet at most, into one district, for good.
+   * Call it once, with a time that no reading has reached yet, so that every reading stays what it
+   * was when it was sent.
    */
   public synchronized void crowdFrom(long timeMillis) {
     crowdFromMillis = Math.min(crowdFromMillis, timeMillis);
+  }
+
+  /** It picks evenly from any run of numbers. */
+  boolean joinsCrowd(long car) {
+    return car * MOST_IN_CROWD % crowdIsOf < MOST_IN_CROWD;
   }
 
   public long crowdFromMillis() {

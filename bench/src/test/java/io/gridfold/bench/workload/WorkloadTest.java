@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.bench.workload.Query.Size;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -14,6 +16,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkloadTest {
   private static final long NOW = 1_800_000_000_000L;
@@ -34,6 +39,53 @@ class WorkloadTest {
     assertEquals(first, readings(new World(KESTREL), fleet, 1_000));
     var other = new World(Workload.kestrel(8).world());
     assertNotEquals(first, readings(other, fleet, 1_000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 64, 65, 1_000, 50_001})
+  void everyCarReportsOnceInATickAndTheOracleFindsItsSlot(int cars) {
+    var world = new World(KESTREL);
+    var fleet = new Fleet(17, cars, 5_000, NOW);
+    long sent = 2L * cars + cars / 2;
+    var slots = new HashSet<Long>();
+    for (int index = 0; index < cars; index++) {
+      for (long tick = 0; tick < fleet.ticksWithin(sent, index); tick++) {
+        long slot = fleet.slot(tick, index);
+        assertTrue(slot / cars == tick && slot < sent && slots.add(slot));
+        assertEquals(
+            fleet.reading(world, slot), fleet.reading(fleet.car(world, index), tick, index));
+      }
+    }
+    assertEquals(sent, slots.size());
+  }
+
+  @Test
+  void carsThatReportTogetherInOneTickDoNotInTheNext() {
+    int cars = 100_000;
+    List<Reading> all = readings(new World(KESTREL), new Fleet(0, cars, 5_000, NOW), 2L * cars);
+    var placeBefore = new HashMap<Long, Integer>();
+    IntStream.range(0, cars).forEach(place -> placeBefore.put(all.get(place).sensor(), place));
+    List<Integer> strides =
+        IntStream.range(cars + 1, 2 * cars)
+            .mapToObj(slot ->
+                placeBefore.get(all.get(slot).sensor())
+                    - placeBefore.get(all.get(slot - 1).sensor()))
+            .toList();
+    assertEquals(0.02, share(strides, stride -> Math.abs(stride) < 1_000), 0.005);
+    assertTrue(strides.stream().distinct().count() > cars / 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "30000, 0, 10000",
+    "6000000, 0, 2000000",
+    "7000000, 123, 2000000",
+    "48000000, 1000000, 2000000"
+  })
+  void theCrowdIsAThirdOfTheFleetButTwoMillionCarsAtMost(int cars, long firstCar, long inCrowd) {
+    var world = new World(KESTREL, false, cars);
+    assertEquals(
+        inCrowd, LongStream.range(firstCar, firstCar + cars).filter(world::joinsCrowd).count());
   }
 
   @Test
