@@ -19,6 +19,8 @@ def trial() -> Verdict:
     if CONTROL:
         send(node, "cars", "value=50", 0)
     declare(node, "speed")
+    if not CONTROL:
+        node.must("PUT", "/v1/datasets/speed/measurements", '["cars"]')
     if {send(node, "cars", "value=50", second) for second in range(100)} != {204}:
         raise NoTrial("the feed was refused from the start")
     stray = send(node, "wind", "speed=3", 100)

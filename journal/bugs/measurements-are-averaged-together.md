@@ -1,5 +1,7 @@
 # Two measurements were averaged together
 
+0.6.0 replaced this fix and those of the stray lines: [declared measurements](../declared-measurements.md).
+
 **Found by** an independent test of the stated limits.
 
 **How it showed.** Speeds of 10 and temperatures of 90 went to one bucket, got 204, and averaged 50.

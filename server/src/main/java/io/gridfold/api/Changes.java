@@ -1,5 +1,6 @@
 package io.gridfold.api;
 
+import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.util.concurrent.CompletableFuture;
@@ -15,12 +16,14 @@ public interface Changes {
 
   /**
    * Stores one or more rows atomically, creating the dataset if needed. They are refused as
-   * unavailable unless the tags that they were read with are still the dataset's. Once the node has
-   * admitted them, it {@linkplain #claimQuantity claims} their quantity, unless that is empty.
+   * unavailable unless the tags that they were read with are still the dataset's. So they are
+   * unless the {@linkplain Measurements#text text of the measurements} is the dataset's or empty. A
+   * dataset that they create gets those.
    */
-  CompletableFuture<Service.Written> write(String dataset, Tags tags, String quantity, Rows rows);
+  CompletableFuture<Service.Written> write(
+      String dataset, Tags tags, String measurements, Rows rows);
 
-  /** The same, for rows that name no quantity. */
+  /** The same, for rows that are not of line protocol. */
   default CompletableFuture<Service.Written> write(String dataset, Tags tags, Rows rows) {
     return write(dataset, tags, "", rows);
   }
@@ -38,11 +41,11 @@ public interface Changes {
   /** The same, with a retention from its first cut. One that exists with another is a conflict. */
   CompletableFuture<Long> declare(String dataset, Tags tags, long retentionMillis);
 
-  /**
-   * Names what a dataset's lines measure. It keeps the first such name, and refuses any other as
-   * invalid. It is created if needed. Gives a cut at which the name suits it.
-   */
-  CompletableFuture<Long> claimQuantity(String dataset, String quantity);
+  /** Replaces a dataset's measurements, creating it if needed, and gives the cut that did it. */
+  CompletableFuture<Long> declare(String dataset, Measurements measurements);
+
+  /** Creates a dataset as a write of such lines would, and gives a cut at which it exists. */
+  CompletableFuture<Long> createForLines(String dataset, String measurements);
 
   /** Creates an empty dataset unless there is one, and gives a cut at which it exists. */
   default CompletableFuture<Long> create(String dataset) {

@@ -26,7 +26,10 @@ public sealed class Refusal extends RuntimeException {
     FAILED
   }
 
-  /** The request was read with other tags than its dataset has, and must be read again. */
+  /**
+   * The request was read with other tags or measurements than its dataset has, and must be read
+   * again.
+   */
   public static final class TagsChanged extends Refusal {
     /** The lowest cut that may have stored its rows, or {@link Long#MAX_VALUE} if none can. */
     public final long earliestCut;
@@ -36,7 +39,9 @@ public sealed class Refusal extends RuntimeException {
     }
 
     public TagsChanged(long earliestCut) {
-      super(Reason.UNAVAILABLE, "the dataset's tags have just changed; send the request again");
+      super(
+          Reason.UNAVAILABLE,
+          "the dataset's measurements or tags have just changed; send the request again");
       this.earliestCut = earliestCut;
     }
   }

@@ -27,7 +27,7 @@ public record RestoreStep(
     Periods whole,
     String origin) {
   /** Fits every text that the ledger can hold for a quantity. */
-  public static final Pattern QUANTITY = Pattern.compile("[?*]?[\\w.,+-]*");
+  public static final Pattern QUANTITY = Pattern.compile("[?=]?[\\w.,*+-]*");
 
   public static RestoreStep beginning(
       Tags tags, String quantity, String source, Periods missing, int datasetId) {

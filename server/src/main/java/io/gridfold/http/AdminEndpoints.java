@@ -16,6 +16,7 @@ import io.gridfold.http.text.Json;
 import io.gridfold.http.text.Parameters;
 import io.gridfold.http.text.QueryTimes;
 import io.gridfold.input.text.TagsJson;
+import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
 import java.time.Duration;
@@ -91,6 +92,38 @@ record AdminEndpoints(Service service) {
                       + (millis == 0 ? "" : ", if new with a retention of " + millis + "ms"),
                   changes(exchange).declare(dataset, tags, millis));
             }));
+  }
+
+  void declareMeasurements(Exchange exchange, Parameters parameters) {
+    String dataset = parameters.dataset();
+    exchange.readBody(
+        new Body(
+            exchange,
+            TAGS_BYTES,
+            (bytes, length) ->
+                replyCut(
+                    exchange,
+                    "declare the measurements of dataset " + dataset,
+                    changes(exchange).declare(dataset, measurements(bytes, length)))));
+  }
+
+  private static Measurements measurements(byte[] bytes, int length) {
+    JsonNode names;
+    try {
+      names = Json.MAPPER.readTree(bytes, 0, length);
+    } catch (JacksonException e) {
+      throw Json.refusal(e);
+    }
+    if (!names.isArray()
+        || names.isEmpty()
+        || names.size() > Measurements.MOST
+        || !names.valueStream().allMatch(name -> name.isString() && !name.asString().isEmpty())) {
+      throw HttpError.badRequest(
+          "the body must list 1 to "
+              + Measurements.MOST
+              + " measurements, as in [\"cars\", \"trucks\"], or be [\"*\"] for any");
+    }
+    return Measurements.declaring(names.valueStream().map(JsonNode::asString).toList());
   }
 
   private static Tags tags(byte[] bytes, int length) {

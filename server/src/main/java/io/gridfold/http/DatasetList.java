@@ -6,6 +6,7 @@ import io.gridfold.http.client.Grant;
 import io.gridfold.http.exchange.Exchange;
 import io.gridfold.http.text.Json;
 import io.gridfold.input.text.TagsJson;
+import io.gridfold.reading.Measurements;
 import java.util.List;
 import java.util.OptionalLong;
 import tools.jackson.core.JsonGenerator;
@@ -24,8 +25,11 @@ final class DatasetList {
   static long printingBytes(List<Service.DatasetInfo> datasets) {
     return COPIES
         * datasets.stream()
-            .mapToLong(
-                one -> BYTES_EACH + one.tags().text().length() + one.unrestored().text().length())
+            .mapToLong(one ->
+                BYTES_EACH
+                    + one.tags().text().length()
+                    + 2 * one.quantity().length()
+                    + one.unrestored().text().length())
             .sum();
   }
 
@@ -71,6 +75,10 @@ final class DatasetList {
       }
       if (!dataset.tags().isEmpty()) {
         out.writePOJOProperty("tags", TagsJson.write(dataset.tags()));
+      }
+      var measurements = Measurements.of(dataset.quantity(), dataset.name());
+      if (measurements.areDeclared()) {
+        out.writePOJOProperty("measurements", measurements.names());
       }
       if (!dataset.unrestored().all().isEmpty()) {
         out.writeStringProperty("unrestored", dataset.unrestored().text());

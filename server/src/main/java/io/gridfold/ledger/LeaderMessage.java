@@ -73,8 +73,8 @@ public sealed interface LeaderMessage extends Message {
    * would reach has come since that cut.
    *
    * @param name of the dataset or the node, or the id of the loss
-   * @param tags for a declaration, the text of those wanted; for a claim, the quantity; for a
-   *     restore, its step
+   * @param tags for a declaration, the text of the tags or the measurements; for a creation, that
+   *     of the measurements, or nothing; for a restore, its step
    * @param places for a creation, where some of the first rows lie
    */
   record AdminCommand(
@@ -97,7 +97,7 @@ public sealed interface LeaderMessage extends Message {
       DRAIN,
       CANCEL_DRAIN,
       ACCEPT_LOSS,
-      CLAIM_QUANTITY,
+      DECLARE_MEASUREMENTS,
       BEGIN_RESTORE,
       REPORT_RESTORE,
       /** Changes nothing, and so only voids the commands that are still on their way. */

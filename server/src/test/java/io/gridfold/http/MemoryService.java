@@ -14,6 +14,7 @@ import io.gridfold.cell.RowSet;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Cuts;
+import io.gridfold.reading.Measurements;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
@@ -115,10 +116,13 @@ public final class MemoryService implements Service {
 
   @Override
   public CompletableFuture<Written> write(
-      String dataset, Tags readWith, String quantity, Rows rows) {
+      String dataset, Tags readWith, String measured, Rows rows) {
     return answer(() -> {
       if (!readWith.equals(tags(dataset))) {
         throw new Refusal.TagsChanged(doubtedCut);
+      }
+      if (!readings.containsKey(dataset)) {
+        measurementTexts.putIfAbsent(dataset, measured);
       }
       Set<Reading> set = readings.computeIfAbsent(dataset, _ -> new LinkedHashSet<>());
       for (int i = 0; i < rows.size(); i++) {
@@ -292,8 +296,35 @@ public final class MemoryService implements Service {
   }
 
   @Override
-  public CompletableFuture<Long> claimQuantity(String dataset, String quantity) {
-    return CompletableFuture.completedFuture(0L);
+  public CompletableFuture<Long> declare(String dataset, Measurements measurements) {
+    measurementTexts.put(dataset, measurements.text());
+    return create(dataset, 0);
+  }
+
+  @Override
+  public CompletableFuture<Long> createForLines(String dataset, String measurements) {
+    measurementTexts.putIfAbsent(dataset, measurements);
+    return create(dataset, 0);
+  }
+
+  public final Map<String, String> measurementTexts = new ConcurrentHashMap<>();
+  public final List<String> undeclaredLines = new CopyOnWriteArrayList<>();
+
+  @Override
+  public Measurements measurements(String dataset) {
+    return readings.containsKey(dataset)
+        ? Measurements.of(measurementTexts.getOrDefault(dataset, ""), dataset)
+        : null;
+  }
+
+  @Override
+  public void noteUndeclaredLines(String dataset) {
+    undeclaredLines.add(dataset);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> wasWritten(String dataset) {
+    return answer(() -> !find(dataset).isEmpty());
   }
 
   @Override

@@ -33,8 +33,8 @@ class OpenApiTest {
       write|on_error=skip|[{"sensor":7,"time":1799136000000,"lat":1,"lon":2,"value":3.5},{}]
       write||[]
       write||[{}]
-      writeInflux1|db=speed|m,id=7 lat=1,lon=2,value=3 1799136000000000000
-      writeInflux2|bucket=speed&precision=s|m,id=7 lat=1,lon=2,value=3 1799136000
+      writeInflux1|db=speed|speed,id=7 lat=1,lon=2,value=3 1799136000000000000
+      writeInflux2|bucket=speed&precision=s|speed,id=7 lat=1,lon=2,value=3 1799136000
       export||
       aggregate||
       aggregate|from=now-3s&to=now&step=1s|
@@ -48,6 +48,7 @@ class OpenApiTest {
       watch||
       setRetention||{"retention":"30d"}
       declareTags||{"heading":"angle","class":["car"]}
+      declareMeasurements||["cars"]
       tags||
       datasets||
       status||

@@ -37,6 +37,7 @@ class RightsTest {
       GET /v1/loss read
       POST /v1/loss/accept admin
       POST /v1/commands/void admin
+      PUT /v1/datasets/{name}/measurements admin
       GET /v1/token read
       POST /v1/restores write
       GET /v1/page-settings read

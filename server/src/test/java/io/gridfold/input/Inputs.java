@@ -8,6 +8,7 @@ import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
 import io.gridfold.input.text.BadInputException;
+import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Rows;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -32,7 +33,7 @@ public final class Inputs {
             Arrays.stream(pairs)
                 .map(pair -> pair.split("=", 2))
                 .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])))
-        .forDataset("speed");
+        .forDataset("speed", Measurements.ALL);
   }
 
   public static byte[] utf8(String text) {

@@ -75,7 +75,8 @@ class TagInputTest {
             json.repeat(4).formatted(7, "\"07\"", "\"7X\"", 7.5),
             InputFormat.LINE,
             line.repeat(4).formatted("7i", "\"07\"", "\"7X\"", "70i"));
-    InputOptions options = InputOptions.of(Map.of("on_error", "skip"), routes).forDataset("speed");
+    InputOptions options =
+        InputOptions.of(Map.of("on_error", "skip"), routes).forDataset("speed", null);
     bodies.forEach((format, body) -> {
       Rows rows =
           Input.parse(format, options, body.getBytes(UTF_8), StoredReadings.CLOCK_MILLIS).rows();

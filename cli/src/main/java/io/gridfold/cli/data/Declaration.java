@@ -5,17 +5,24 @@ import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
 import io.gridfold.input.text.TagsJson;
 import io.gridfold.input.text.WrittenFor;
+import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Tags;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which dataset has a name at one cut, and its tags. Any token for that dataset may ask.
  *
- * @param id null if there is no such dataset, or its node is from before 0.5.1
+ * @param id null if there is no such dataset
  * @param sinceCut the cut that made it, or 0 if that is not known
+ * @param measurements null if there is no such dataset
  */
-public record Declaration(boolean exists, @Nullable String id, long sinceCut, Tags tags) {
-  public static final Declaration MISSING = new Declaration(false, null, 0, Tags.NONE);
+public record Declaration(
+    boolean exists,
+    @Nullable String id,
+    long sinceCut,
+    Tags tags,
+    @Nullable Measurements measurements) {
+  public static final Declaration MISSING = new Declaration(false, null, 0, Tags.NONE, null);
 
   private static final int NOT_FOUND = 404;
 
@@ -25,7 +32,12 @@ public record Declaration(boolean exists, @Nullable String id, long sinceCut, Ta
       Gridfold.Reply reply = client.get(path);
       String id = reply.headers().firstValue("Gridfold-Dataset").orElse(null);
       long sinceCut = reply.headers().firstValueAsLong("Gridfold-Dataset-Since").orElse(0);
-      return new Declaration(true, id, sinceCut, TagsJson.read(reply.body()));
+      return new Declaration(
+          true,
+          id,
+          sinceCut,
+          TagsJson.read(reply.body()),
+          Measurements.of(reply.headers().firstValue("Gridfold-Measurements").orElse(""), dataset));
     } catch (GridfoldException e) {
       if (e.status() != NOT_FOUND) {
         throw e;
@@ -35,8 +47,7 @@ public record Declaration(boolean exists, @Nullable String id, long sinceCut, Ta
         return MISSING;
       }
       throw new IllegalStateException(
-          ("cannot learn the tags of dataset %s: %s. Any proxy must pass GET %s, and the nodes must"
-                  + " have 0.5.0 or later")
+          "cannot learn the tags of dataset %s: %s. Any proxy must pass GET %s"
               .formatted(dataset, e.getMessage(), path),
           e);
     }

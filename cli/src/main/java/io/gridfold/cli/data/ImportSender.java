@@ -1,12 +1,19 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.input.row.Quantity;
+import io.gridfold.input.text.BadInputException;
+import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
+import org.jspecify.annotations.Nullable;
 
 /** Sends an import's rows to one dataset, which its first batch may make. Thread-safe. */
 final class ImportSender {
   /** Those that the rows must be read with. */
   final Tags tags;
+
+  /** Likewise, or null if the first batch is to make the dataset. */
+  final @Nullable Measurements measurements;
 
   private final Uploader uploader;
   private final String dataset;
@@ -17,6 +24,7 @@ final class ImportSender {
     this.dataset = dataset;
     target = uploader.target(dataset);
     tags = target.declaration().tags();
+    measurements = target.declaration().measurements();
   }
 
   void send(Rows rows, String type) {
@@ -34,8 +42,18 @@ final class ImportSender {
         return;
       }
     }
+    // Another form may have made the dataset, and a node would wait for a declaration.
+    String quantity = Quantity.in(type);
+    if (!quantity.equals(Quantity.UNNAMED)
+        && known.measurements() instanceof Measurements its
+        && !its.take(quantity)) {
+      throw new BadInputException(its.fault(dataset, quantity));
+    }
     uploader.send(
-        dataset, tags, rows, new Declaration(true, known.id(), known.sinceCut(), tags).addTo(type));
+        dataset,
+        tags,
+        rows,
+        new Declaration(true, known.id(), known.sinceCut(), tags, measurements).addTo(type));
   }
 
   /** Asks the cluster. Fails if the dataset was deleted. */

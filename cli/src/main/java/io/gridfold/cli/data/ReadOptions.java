@@ -2,6 +2,7 @@ package io.gridfold.cli.data;
 
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.text.BadInputException;
+import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Tags;
 import java.util.HashMap;
 import java.util.Map;
@@ -190,7 +191,7 @@ public final class ReadOptions {
   public InputOptions toInputOptions(String dataset, String onError, Tags tags) {
     Map<String, String> parameters = parameters(onError);
     tagColumns.forEach((tag, name) -> parameters.put(InputOptions.TAG_PREFIX + tag, name));
-    return checked(() -> InputOptions.of(parameters, tags).forDataset(dataset));
+    return checked(() -> InputOptions.of(parameters, tags).forDataset(dataset, Measurements.ALL));
   }
 
   /** All but those of tags. */

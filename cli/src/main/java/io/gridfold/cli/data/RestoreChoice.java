@@ -3,8 +3,8 @@ package io.gridfold.cli.data;
 import io.gridfold.api.Service;
 import io.gridfold.http.text.TimeRange;
 import io.gridfold.input.text.BadInputException;
-import io.gridfold.ledger.map.Quantities;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
@@ -105,8 +105,9 @@ final class RestoreChoice {
                     one.unrestored(),
                     0,
                     nameOf(one.name()).equals(one.name())
+                            || Measurements.of(one.quantity(), one.name()).areDeclared()
                         ? one.quantity()
-                        : Quantities.renamed(one.quantity(), nameOf(one.name()))))
+                        : ""))
             .toList());
   }
 

@@ -25,14 +25,13 @@ public final class Target {
   public boolean refresh() {
     Declaration before = known;
     Declaration now = cluster.get();
-    // During an upgrade only some nodes give the id.
-    String id = now.id() == null ? before.id() : now.id();
+
     if ((before.exists() && !now.exists())
-        || (before.id() != null && !before.id().equals(id))
+        || (before.id() != null && !before.id().equals(now.id()))
         || !now.tags().includes(before.tags())) {
       throw deleted();
     }
-    known = new Declaration(now.exists(), id, now.sinceCut(), now.tags());
+    known = now;
     return !now.tags().equals(before.tags());
   }
 

@@ -36,7 +36,7 @@ final class MadeUpService implements InvocationHandler {
       case "now", "latestNow" -> Instant.now();
       case "adminCut", "commandCut" -> CUT;
       case "isStarting", "isFullOfWrites" -> false;
-      case "onTokens", "confirmNow", "homes" -> null;
+      case "onTokens", "confirmNow", "measurements", "homes" -> null;
       case "clusterId" -> "rehearsal";
       case "tags" -> Tags.NONE;
       case "sent" -> service;

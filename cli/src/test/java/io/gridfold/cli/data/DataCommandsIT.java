@@ -180,10 +180,11 @@ class DataCommandsIT {
         """;
     Path points = Files.writeString(dir.resolve("point.geojson"), point);
     Path lines =
-        Files.writeString(dir.resolve("a.lp"), "m,id=l lat=1,lon=2,days=20i 1603665000000000000");
+        Files.writeString(
+            dir.resolve("a.lp"), "days,id=l lat=1,lon=2,days=20i 1603665000000000000");
     Gridfold.run("import", url, "--dataset=days", points, lines).succeeded();
     var client = io.gridfold.client.Gridfold.at(List.of(cluster.url(0))).build();
-    byte[] line = "m,id=l lat=1,lon=2,days=300u 1603668600".getBytes(UTF_8);
+    byte[] line = "days,id=l lat=1,lon=2,days=300u 1603668600".getBytes(UTF_8);
     client.write("days", "text/x-line-protocol", line, Map.of("precision", "s"));
 
     var first = LocalDate.of(2020, 10, 25);

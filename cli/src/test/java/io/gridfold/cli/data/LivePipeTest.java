@@ -43,7 +43,7 @@ class LivePipeTest {
   void eachRowGoesOnBeforeTheNextComes(String top, String row, String columns) throws Exception {
     var parameters = new HashMap<>(Map.of("on_error", "skip"));
     parameters.compute("columns", (_, _) -> columns);
-    var options = InputOptions.of(parameters, Tags.NONE).forDataset("speed");
+    var options = InputOptions.of(parameters, Tags.NONE).forDataset("speed", null);
     var channel = java.nio.channels.Pipe.open();
     try (var out = channel.sink()) {
       var reading = read(Channels.newInputStream(channel.source()), options);

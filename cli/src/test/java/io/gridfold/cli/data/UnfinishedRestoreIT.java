@@ -239,7 +239,6 @@ class UnfinishedRestoreIT {
           400, assertThrows(GridfoldException.class, () -> writeLine(name, "coolant")).status());
       writeLine(name, "cars");
     }
-    writeLine("copy", "copy");
   }
 
   private void writeLine(String dataset, String measurement) {

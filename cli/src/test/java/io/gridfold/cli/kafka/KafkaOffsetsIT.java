@@ -54,7 +54,7 @@ class KafkaOffsetsIT extends KafkaFixture {
                 "{\"type\":\"Feature\",\n\"geometry\":{\"coordinates\":[2,1]},\"properties\":{"
                     + row
                     + "1}}",
-                "cars,id=s lat=1,lon=2,mixed=20u 1600000000000000000\n")
+                "mixed,id=s lat=1,lon=2,mixed=20u 1600000000000000000\n")
             .map(text -> text.getBytes(UTF_8))
             .toList());
     toEnd(live, "mixed").succeeded();

@@ -87,7 +87,7 @@ class KafkaRecordsIT extends KafkaFixture {
     io.gridfold.client.Gridfold.at(List.of(live.url(0)))
         .build()
         .request("PUT", "/v1/datasets/tagged/tags", "{\"heading\":\"angle\",\"class\":[\"car\"]}");
-    String line = "cars,sensor=a,class=car lat=1,lon=2,value=7,bearing=92.6 1600000000000000000";
+    String line = "tagged,sensor=a,class=car lat=1,lon=2,value=7,bearing=92.6 1600000000000000000";
     sendText("tagged", line, line.replace("=car", "=bus"));
     assertEquals(
         "Ingested 1 reading from 2 records; 1 bad record.\n",

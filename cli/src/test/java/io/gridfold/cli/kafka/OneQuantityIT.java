@@ -11,6 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,14 @@ class OneQuantityIT extends KafkaFixture {
     assertEquals(
         "Ingested 2 readings from 4 records; 2 bad records.\n", toEnd(live, "fleet").succeeded());
     Samples.assertHolds(4, live, 0, "fleet");
+
+    Path mixed =
+        Files.writeString(dir.resolve("mixed"), line("vans", 4) + coolant + line("speed", 5));
+    Gridfold.run("measurements", "fleet", "speed", "vans", url).succeeded();
+    Gridfold.run("import", url, "--dataset=fleet", "--on-error=skip", mixed).succeeded();
+    send("fleet", List.of((line("vans", 6) + line("speed", 7)).getBytes(UTF_8)));
+    toEnd(live, "fleet").succeeded();
+    Samples.assertHolds(8, live, 0, "fleet");
   }
 
   private int post(String lines) throws Exception {

@@ -9,10 +9,17 @@ import io.gridfold.cli.fixture.ManualNodes;
 import io.gridfold.cli.fixture.TestCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,10 +31,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Opens what each release wrote. Beside its nodes' folders are the CSV files that it was sent. */
 class OldFoldersIT {
+  private static final Path DECLARED = Path.of("src/test/folders/0.5.1-declared");
+
   @TempDir Path dir;
 
   private record Row(
@@ -45,7 +55,10 @@ class OldFoldersIT {
 
   static List<Path> releases() throws IOException {
     try (var paths = Files.list(Path.of("src/test/folders"))) {
-      return paths.filter(path -> Files.exists(path.resolve("all.backup"))).sorted().toList();
+      return paths
+          .filter(path -> Files.exists(path.resolve("all.backup")) && !path.equals(DECLARED))
+          .sorted()
+          .toList();
     }
   }
 
@@ -71,6 +84,70 @@ class OldFoldersIT {
       Gridfold.run("restore", release.resolve("all.backup"), "--url", cluster.urls()).succeeded();
       assertHolds(release, cluster, 0);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"folders", "backup", "recover"})
+  void tagsARetentionAndSettledMeasurementsAreKept(String way) throws Exception {
+    Path folders = copy(DECLARED);
+    Path backup = way.equals("recover") ? dir.resolve("recovered") : folders.resolve("all.backup");
+    if (way.equals("recover")) {
+      Gridfold.run(
+              "recover",
+              "--yes",
+              "--output",
+              backup,
+              folders.resolve("node-0"),
+              folders.resolve("node-1"),
+              folders.resolve("node-2"))
+          .succeeded();
+    }
+    try (var cluster =
+        way.equals("folders")
+            ? TestCluster.start(folders, 3)
+            : TestCluster.start(dir.resolve("new"), 1)) {
+      if (!way.equals("folders")) {
+        Gridfold.run("restore", backup, "--url", cluster.urls()).succeeded();
+      }
+      var listed = new HashMap<String, JsonNode>();
+      cluster
+          .json(0, "/v1/datasets")
+          .get("datasets")
+          .forEach(one -> listed.put(one.get("name").asString(), one));
+      assertEquals(
+          Duration.ofDays(36_500).toMillis(), listed.get("trucks").get("retention_ms").asLong());
+      String eastbound = "/v1/datasets/trucks/aggregate?where=class:truck,heading:45..135";
+      assertEquals(10, cluster.json(0, eastbound).at("/windows/0/sum").asInt());
+      assertEquals("[\"cars\"]", listed.get("settled").get("measurements").toString());
+      assertEquals(200, sendLine(cluster, "settled", "cars"));
+      assertEquals(400, sendLine(cluster, "settled", "wind"));
+      for (String unsettled : List.of("guessed", "trucks", "speed")) {
+        assertEquals(503, sendLine(cluster, unsettled, "cars"));
+        Gridfold.run("measurements", unsettled, "cars", "--url", cluster.urls()).succeeded();
+        assertEquals(200, sendLine(cluster, unsettled, "cars"));
+      }
+    }
+  }
+
+  private static int sendLine(TestCluster cluster, String dataset, String measurement)
+      throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create(cluster.url(0) + "/v1/datasets/" + dataset + "/readings"))
+            .header("Content-Type", "text/x-line-protocol")
+            .POST(
+                BodyPublishers.ofString(
+                    measurement + ",id=b lat=1,lon=2,value=3 1741075200000000000"))
+            .build();
+    var replies = new ArrayList<HttpResponse<String>>();
+    try (var http = HttpClient.newHttpClient()) {
+      Gridfold.await(
+          "a reply that is about the line",
+          () ->
+              replies.add(http.send(request, BodyHandlers.ofString()))
+                  && (replies.getLast().statusCode() == 200
+                      || replies.getLast().body().contains("gridfold measurements")));
+    }
+    return replies.getLast().statusCode();
   }
 
   @Test

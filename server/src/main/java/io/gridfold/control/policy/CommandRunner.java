@@ -18,7 +18,6 @@ import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.Dataset;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.NodeInfo.Drain;
-import io.gridfold.ledger.map.Quantities;
 import io.gridfold.ledger.map.RestoreNote;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Tags;
@@ -107,7 +106,7 @@ public final class CommandRunner implements Policy {
                     command.retentionMillis(),
                     Objects.requireNonNull(clocks));
         case DECLARE -> declare(draft, command, clocks, placer);
-        case CLAIM_QUANTITY -> claimQuantity(draft, command, placer);
+        case DECLARE_MEASUREMENTS -> declareMeasurements(draft, command, placer);
         case REPORT_RESTORE ->
             report(draft, Objects.requireNonNull(dataset), command.restoreStep());
         case DELETE -> {
@@ -184,23 +183,15 @@ public final class CommandRunner implements Policy {
     }
   }
 
-  private void claimQuantity(Draft draft, AdminCommand command, LayerPlacer placer) {
+  private static void declareMeasurements(Draft draft, AdminCommand command, LayerPlacer placer) {
     if (draft.map.dataset(command.name()) instanceof Dataset dataset) {
-      boolean hasReadings =
-          draft
-              .map
-              .tiling(dataset.id())
-              .shapes()
-              .anyMatch(shape ->
-                  context.view().cuts().lastTouch(shape.tile()) > 0
-                      || (draft.map.tile(shape.tile()) instanceof Tile tile
-                          && tile.stage() != Tile.Stage.FIRST));
-      draft.datasets.add(
-          dataset.measuring(
-              Quantities.of(dataset).after(command.tags(), dataset.name(), hasReadings)));
+      draft.datasets.add(dataset.measuring(command.tags()));
+      if (!dataset.quantity().equals(command.tags())) {
+        // A gateway that has not heard of a measurement leaves its lines out.
+        HorizonMoves.renewStreams(draft);
+      }
     } else if (hasRoomForDataset(draft)) {
       create(draft, command, null, placer);
-      draft.datasets.add(draft.datasets.removeLast().measuring(Quantities.nameIn(command.tags())));
     }
   }
 
@@ -220,6 +211,8 @@ public final class CommandRunner implements Policy {
       RestoreStep step = command.restoreStep();
       draft.datasets.add(
           draft.datasets.removeLast().with(step.tags()).measuring(step.quantity()).after(step));
+    } else if (command.kind() != AdminCommand.Kind.DECLARE) {
+      draft.datasets.add(draft.datasets.removeLast().measuring(command.tags()));
     }
   }
 }

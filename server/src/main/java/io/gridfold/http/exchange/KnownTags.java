@@ -4,10 +4,12 @@ import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.WhereText;
+import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Where;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ public final class KnownTags {
   private final Service service;
   private final String dataset;
   private volatile @Nullable Tags used;
+  private volatile BooleanSupplier measurementsHaveChanged = () -> false;
 
   private KnownTags(Service service, String dataset) {
     this.service = service;
@@ -41,6 +44,13 @@ public final class KnownTags {
     return tags;
   }
 
+  /** The dataset's measurements, or null if it is missing. The request then rests on them too. */
+  public @Nullable Measurements useMeasurements() {
+    Measurements known = service.measurements(dataset);
+    measurementsHaveChanged = () -> !Objects.equals(known, service.measurements(dataset));
+    return known;
+  }
+
   public Where where(String text) {
     try {
       return WhereText.read(text, use());
@@ -52,7 +62,8 @@ public final class KnownTags {
   /** Equal tags of a later dataset with the same name are another object. */
   @SuppressWarnings("ReferenceEquality")
   public boolean haveChanged() {
-    return used != null && used != service.tags(dataset);
+    return (used != null && used != service.tags(dataset))
+        || measurementsHaveChanged.getAsBoolean();
   }
 
   /** Call it once the node has reached a fresh cut. */

@@ -65,11 +65,11 @@ public final class InfluxWrites {
     options.remove("precision", "");
     // These clients never mend a refused batch, so one bad line must not cost the others.
     options.putIfAbsent("on_error", "skip");
+    var known = KnownTags.of(exchange, service, dataset);
     return new WriteRequest(
         dataset,
         InputFormat.LINE,
-        InputOptions.ofRequest(options, KnownTags.of(exchange, service, dataset).use())
-            .forDataset(dataset),
+        InputOptions.ofRequest(options, known.use()).forDataset(dataset, known.useMeasurements()),
         InfluxWrites::reply);
   }
 

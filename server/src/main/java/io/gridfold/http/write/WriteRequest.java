@@ -11,7 +11,7 @@ import io.gridfold.http.text.Parameters;
 import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
-import io.gridfold.reading.Tags;
+import io.gridfold.input.row.Quantity;
 import io.netty.handler.codec.http.HttpHeaderNames;
 
 /** What a write's head says: where its rows go, how to read them, and how to answer. */
@@ -25,13 +25,15 @@ public record WriteRequest(
   /** A {@code POST} to a dataset's {@code readings}. */
   public static WriteRequest of(Exchange exchange, Service service, Parameters parameters) {
     String dataset = parameters.dataset();
-    Tags tags = KnownTags.of(exchange, service, dataset).use();
-    var options = InputOptions.ofRequest(parameters.values(), tags);
-    InputFormat format = format(exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, ""));
+    var known = KnownTags.of(exchange, service, dataset);
+    var options = InputOptions.ofRequest(parameters.values(), known.use());
+    String type = exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
+    InputFormat format = format(type);
+    boolean ofLines = format == InputFormat.LINE || !Quantity.in(type).equals(Quantity.UNNAMED);
     return new WriteRequest(
         dataset,
         format,
-        format == InputFormat.LINE ? options.forDataset(dataset) : options,
+        ofLines ? options.forDataset(dataset, known.useMeasurements()) : options,
         (reply, parsed, written) -> reply.replyJson(print(parsed, written, options)));
   }
 

@@ -9,11 +9,9 @@ import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.KeyChoice;
 import io.gridfold.input.row.PlainRow;
 import io.gridfold.input.row.PlainText;
-import io.gridfold.input.row.Quantity;
 import io.gridfold.input.row.RowDraft;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.InputLimits;
-import io.gridfold.reading.MixedQuantities;
 import java.io.IOException;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
@@ -21,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one input of InfluxDB's line protocol, {@code measurement,tag=text field=1.5 time}. All its
- * lines must be of one {@link Quantity}. {@link PlainLines} is offered each line first. One thread
- * uses it.
+ * lines must pass {@link TakenMeasurements}. {@link PlainLines} is offered each line first. One
+ * thread uses it.
  */
 public final class LineInput {
   private static final Pattern WHOLE = Pattern.compile("-?\\d++i|\\d++u");
@@ -55,6 +53,7 @@ public final class LineInput {
   private final KeyChoice choice = new KeyChoice();
   private final InputKey tags;
   private final InputKey fields;
+  private final TakenMeasurements measurements;
   private long filledLines;
   private int fieldsInLine;
 
@@ -68,6 +67,7 @@ public final class LineInput {
     this.clockMillis = clockMillis;
     this.batches = batches;
     tokens = new LineTokens(text);
+    measurements = new TakenMeasurements(options, batches);
     draft = new RowDraft(options, '.', clockMillis, batches);
     tags = InputKey.tags(options.names);
     fields = InputKey.fields(options.names, options.dataset);
@@ -75,7 +75,7 @@ public final class LineInput {
 
   public void read() throws IOException {
     var row = new PlainRow(text, options, '.', clockMillis, batches);
-    var plain = new PlainLines(text, row, options, tags, fields, batches);
+    var plain = new PlainLines(text, row, options, tags, fields, measurements);
     while (text.hasMore()) {
       if (PlainRow.suits(options, '.') && draft.readsPoints() && text.takeLine(plain)) {
         tokens.countLine();
@@ -122,7 +122,10 @@ public final class LineInput {
     }
     String fault = time != null && whole ? finish(time) : syntaxFault(time);
     if (fault == null && draft.fault() == null) {
-      fault = settleQuantity(measurement);
+      fault = measurements.take(measurement);
+      if (fault != null && !measurements.areDeclared()) {
+        throw batches.format.fault(line, fault);
+      }
     }
     if (fault == null) {
       draft.end(line);
@@ -130,20 +133,6 @@ public final class LineInput {
     } else {
       draft.reject(line, fault);
     }
-  }
-
-  /** Gives what is wrong with a line that is otherwise good. */
-  private @Nullable String settleQuantity(String measurement) {
-    String quantity =
-        Quantity.isInMeasurement(options, choice)
-            ? Quantity.ofMeasurement(options, measurement)
-            : Quantity.ofField(options);
-    if (batches.quantity.equals(Quantity.UNNAMED)) {
-      batches.quantity = quantity;
-    }
-    return quantity.equals(batches.quantity)
-        ? null
-        : MixedQuantities.fault(batches.quantity, quantity);
   }
 
   /** Takes what follows a comment's first word. */

@@ -1,8 +1,5 @@
 package io.gridfold.input.line;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.gridfold.input.row.Batches;
 import io.gridfold.input.row.Field;
 import io.gridfold.input.row.InputKey;
 import io.gridfold.input.row.InputOptions;
@@ -10,9 +7,7 @@ import io.gridfold.input.row.KeyChoice;
 import io.gridfold.input.row.KnownKeys;
 import io.gridfold.input.row.PlainRow;
 import io.gridfold.input.row.PlainText;
-import io.gridfold.input.row.Quantity;
 import io.gridfold.input.text.Precision;
-import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
 /** Reads a line of line protocol that holds a {@link PlainRow}. One thread uses it. */
@@ -25,11 +20,7 @@ final class PlainLines implements BooleanSupplier {
   private final InputKey fields;
   private final KnownKeys keys;
   private final KeyChoice choice = new KeyChoice();
-  private final InputOptions options;
-  private final Batches batches;
-
-  /** The text of a measurement that is known to name the input's quantity. */
-  private byte[] measurement = {};
+  private final TakenMeasurements measurements;
 
   PlainLines(
       PlainText text,
@@ -37,9 +28,8 @@ final class PlainLines implements BooleanSupplier {
       InputOptions options,
       InputKey tags,
       InputKey fields,
-      Batches batches) {
-    this.options = options;
-    this.batches = batches;
+      TakenMeasurements measurements) {
+    this.measurements = measurements;
     this.text = text;
     this.row = row;
     this.tags = tags;
@@ -77,28 +67,10 @@ final class PlainLines implements BooleanSupplier {
     } while (text.skip(','));
     return text.skip(' ')
         && choice.hasExactly(keyedFields)
-        && hasQuantityOfInput(start, end)
+        && measurements.has(text.bytes, start, end)
         && row.readTimestamp(precision)
         && text.skipLineEnd()
         && row.end();
-  }
-
-  /** Takes where the measurement is. The general way settles the quantity, at the first line. */
-  private boolean hasQuantityOfInput(int from, int until) {
-    if (!Quantity.isInMeasurement(options, choice)) {
-      return Quantity.ofField(options).equals(batches.quantity);
-    }
-    if (Arrays.equals(measurement, 0, measurement.length, text.bytes, from, until)) {
-      return true;
-    }
-    // Each backslash in a plain name is an escape.
-    String name = new String(text.bytes, from, until - from, UTF_8).replace("\\", "");
-    if (name.indexOf('\ufffd') >= 0
-        || !Quantity.ofMeasurement(options, name).equals(batches.quantity)) {
-      return false;
-    }
-    measurement = Arrays.copyOfRange(text.bytes, from, until);
-    return true;
   }
 
   /** Gives the mask of the one field that the key holds, 0 for none, or -1 if it is not plain. */

@@ -38,7 +38,7 @@ public final class Batches {
   /** Whether rows are stored before the input's end has been seen, as a pipe's are. */
   public boolean isLive;
 
-  /** That of the first good row, and so of all. */
+  /** That of all good rows so far. */
   public String quantity = Quantity.UNNAMED;
 
   /** See {@link Parsed#hasColumns}. */

@@ -8,6 +8,7 @@ import io.gridfold.input.text.Decimals;
 import io.gridfold.input.text.InputLimits;
 import io.gridfold.input.text.Precision;
 import io.gridfold.input.text.TagReader;
+import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Tags;
 import java.util.HashMap;
 import java.util.List;
@@ -81,7 +82,7 @@ public final class InputOptions {
                   "prefix"));
 
   public static final InputOptions DEFAULTS =
-      new InputOptions(Map.of(), Tags.NONE, false, "", true, false, Map.of());
+      new InputOptions(Map.of(), Tags.NONE, false, "", null, true, false, Map.of());
 
   public static final String CONSTANT_AND_VALUE =
       "constant= is for input with no value, and this has one; leave constant= out";
@@ -141,6 +142,9 @@ public final class InputOptions {
   /** In line protocol, a field of this name holds the value. */
   public final String dataset;
 
+  /** The dataset's, or null if this input would create it. */
+  public final @Nullable Measurements measurements;
+
   /** Whether {@link PlainRow} may read rows. Tests compare that with the general way. */
   final boolean readsPlainRows;
 
@@ -175,7 +179,8 @@ public final class InputOptions {
     if (parameters.isEmpty() && tags.isEmpty()) {
       return DEFAULTS;
     }
-    var options = new InputOptions(parameters, tags, limitsSkipping, "", true, false, Map.of());
+    var options =
+        new InputOptions(parameters, tags, limitsSkipping, "", null, true, false, Map.of());
     options.requireColumnsRead();
     return options;
   }
@@ -185,7 +190,7 @@ public final class InputOptions {
    * and says whether {@code columns=} has a name that only a tag could have.
    */
   public static boolean checkWithoutTags(Map<String, String> parameters) {
-    return !new InputOptions(parameters, Tags.NONE, false, "", true, false, Map.of())
+    return !new InputOptions(parameters, Tags.NONE, false, "", null, true, false, Map.of())
         .unreadColumns()
         .isEmpty();
   }
@@ -220,16 +225,16 @@ public final class InputOptions {
     return of(parameters, tags, true);
   }
 
-  /** These options, for input that goes to a dataset. */
-  public InputOptions forDataset(String name) {
+  /** These options, for input that goes to a dataset. Takes null for one that does not exist. */
+  public InputOptions forDataset(String name, @Nullable Measurements its) {
     return new InputOptions(
-        parameters, tags(), limitsSkipping, name, readsPlainRows, stored, folders);
+        parameters, tags(), limitsSkipping, name, its, readsPlainRows, stored, folders);
   }
 
   /** These options, for {@code StoredReadings}. */
   public InputOptions forStoredReadings() {
     return new InputOptions(
-        parameters, tags(), limitsSkipping, dataset, readsPlainRows, true, folders);
+        parameters, tags(), limitsSkipping, dataset, measurements, readsPlainRows, true, folders);
   }
 
   /** These options, for reading an export's five fields whatever its tags hold. */
@@ -241,7 +246,7 @@ public final class InputOptions {
       others.putIfAbsent("hemispheres", "none");
     }
     return new InputOptions(
-        others, Tags.NONE, limitsSkipping, dataset, readsPlainRows, true, folders);
+        others, Tags.NONE, limitsSkipping, dataset, measurements, readsPlainRows, true, folders);
   }
 
   /** Those of an export's tags that would be stored neither as a tag nor as a field. */
@@ -260,14 +265,22 @@ public final class InputOptions {
   /** These options, for a file below folders such as {@code class=truck}. A null is empty here. */
   public InputOptions inFolders(Map<String, String> textByColumn) {
     return new InputOptions(
-        parameters, tags(), limitsSkipping, dataset, readsPlainRows, stored, textByColumn);
+        parameters,
+        tags(),
+        limitsSkipping,
+        dataset,
+        measurements,
+        readsPlainRows,
+        stored,
+        textByColumn);
   }
 
   /** These options, for input that may have tags which the dataset lacks. */
   public InputOptions droppingTags() {
     var more = new HashMap<>(parameters);
     more.put("drop_tags", "true");
-    return new InputOptions(more, tags(), limitsSkipping, dataset, readsPlainRows, stored, folders);
+    return new InputOptions(
+        more, tags(), limitsSkipping, dataset, measurements, readsPlainRows, stored, folders);
   }
 
   /** Whether a column of this name would hold a tag. */
@@ -276,7 +289,8 @@ public final class InputOptions {
   }
 
   public InputOptions withoutPlainRows() {
-    return new InputOptions(parameters, tags(), limitsSkipping, dataset, false, stored, folders);
+    return new InputOptions(
+        parameters, tags(), limitsSkipping, dataset, measurements, false, stored, folders);
   }
 
   private InputOptions(
@@ -284,12 +298,14 @@ public final class InputOptions {
       Tags tags,
       boolean limitsSkipping,
       String dataset,
+      @Nullable Measurements measurements,
       boolean plainRows,
       boolean stored,
       Map<String, String> folders) {
     this.folders = folders;
     this.parameters = Map.copyOf(parameters);
     this.dataset = dataset;
+    this.measurements = measurements;
     this.stored = stored;
 
     this.limitsSkipping = limitsSkipping;

@@ -5,7 +5,6 @@ public final class KeyChoice {
   private final int[] ranks = new int[Field.ALL.size()];
   private int seen;
   private int tied;
-  private int byAlias;
 
   public void beginRow() {
     seen = 0;
@@ -26,14 +25,9 @@ public final class KeyChoice {
       }
     }
     seen |= won;
-    byAlias = (byAlias | won) & ~(won & (key.match().exact() | key.match().named()));
+
     tied &= ~won;
     return won;
-  }
-
-  /** Whether the key that holds a field has neither its own name nor a given one. */
-  boolean isByAlias(Field field) {
-    return (byAlias & field.bit()) != 0;
   }
 
   /** The mask of the fields that some key holds. */

@@ -71,7 +71,8 @@ final class DatasetCreator {
                 }
                 retry.run();
               });
-      commands.createIfMissing(name, places(write.rows()), write.sending(), created);
+      commands.createIfMissing(
+          name, write.measurements(), places(write.rows()), write.sending(), created);
     }
   }
 

@@ -4,6 +4,7 @@ import io.gridfold.admission.Flow;
 import io.gridfold.api.Sending;
 import io.gridfold.api.Service.Written;
 import io.gridfold.ledger.AdminCommands;
+import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.util.concurrent.CompletableFuture;
@@ -12,12 +13,15 @@ import java.util.concurrent.CompletableFuture;
  * One client's request, from its admission to its answer.
  *
  * @param tags those that its rows were read with
+ * @param measurements the text of those that its lines were read with, or that it gives a dataset
+ *     which it creates. Empty for any other form
  * @param sending it is outdated once a later command deletes its dataset or lowers its horizon
  * @param earliestCut the lowest cut at which an earlier batch may have added it
  */
 public record Write(
     Flow flow,
     Tags tags,
+    String measurements,
     Rows rows,
     Sending sending,
     long deadlineNanos,
@@ -29,7 +33,15 @@ public record Write(
       long seenAdminCut,
       long deadlineNanos,
       CompletableFuture<Written> done) {
-    this(flow, Tags.NONE, rows, Sending.after(seenAdminCut), deadlineNanos, done, Long.MAX_VALUE);
+    this(
+        flow,
+        Tags.NONE,
+        "",
+        rows,
+        Sending.after(seenAdminCut),
+        deadlineNanos,
+        done,
+        Long.MAX_VALUE);
   }
 
   String dataset() {
@@ -37,11 +49,16 @@ public record Write(
   }
 
   Write maybeAddedAt(long cut) {
-    return new Write(flow, tags, rows, sending, deadlineNanos, done, Math.min(earliestCut, cut));
+    return new Write(
+        flow, tags, measurements, rows, sending, deadlineNanos, done, Math.min(earliestCut, cut));
   }
 
   boolean isOutdated(AdminCommands commands) {
-    return commands.isOutdatedWrite(dataset(), sending) || !tags.equals(commands.tags(dataset()));
+    return commands.isOutdatedWrite(dataset(), sending)
+        || !tags.equals(commands.tags(dataset()))
+        || (!measurements.isEmpty()
+            && commands.measurements(dataset()) instanceof Measurements known
+            && !known.text().equals(measurements));
   }
 
   boolean mayBeAdded() {

@@ -8,6 +8,7 @@ import io.gridfold.api.Refusal;
 import io.gridfold.api.RestoreStep;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Unrestored;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  * @param horizonMillis earlier readings do not count
  * @param drops what stays dropped although the horizon has since fallen below it
  * @param tags as {@link Tags#text} gives them
- * @param quantity its {@link Quantities} as text, which is empty before its first line
+ * @param quantity its {@link Measurements} as text, which is empty if none are declared
  * @param unrestored the times that its restore has yet to load, as {@link Unrestored#text} gives
  *     them
  * @param lostAt the last cut that accepted a loss of its readings, or 0
@@ -89,6 +90,10 @@ public record Dataset(
         lostAt,
         awaitsClocks,
         bornAt);
+  }
+
+  public Measurements measurements() {
+    return Measurements.of(quantity, name);
   }
 
   public Dataset measuring(String newQuantity) {

@@ -60,8 +60,8 @@ class ScopeTest {
       """;
   private static final String LINES =
       """
-      m,id=a lat=52.5,lon=13.4,value=1 1799136000000000000
-      m,id=a lat=52.5,lon=LON,value=1 1799136000000000000
+      speed,id=a lat=52.5,lon=13.4,value=1 1799136000000000000
+      speed,id=a lat=52.5,lon=LON,value=1 1799136000000000000
       """;
 
   /** A request about the dataset NAME, which reaches west to the longitude LON. */
