@@ -33,12 +33,11 @@ def _pinned(cores: str) -> list[str]:
 class LoadedCluster:
     """Its seconds count from the start of the load."""
 
-    def __init__(self, seed: int, seconds: int, launcher: str = GRIDFOLD) -> None:
+    def __init__(self, seed: int, seconds: int) -> None:
         self.cluster = Cluster(memory=OPTIONS["--memory"], warm_up=True)
         self.nodes = self.cluster.nodes
         for number, (node, cores) in enumerate(zip(self.nodes, (OPTIONS["--cores"] or ",,").split(","))):
             node.prefix = [*_pinned(cores), "setpriv", "--clear-groups", f"--regid={FIRST_GROUP + number}"]
-            node.launcher = launcher
         folder = self.cluster.folder
         self._record, self._log = folder / "run/record.jsonl.gz", folder / "chaos.log"
         if "--keep" in OPTIONS:
