@@ -28,7 +28,7 @@ Each guess had two histories that look alike, so each better detector only moved
 | e | A restore exits with 1 while one of its datasets refuses any time | | the merge that exited with 0 |
 | f | With no horizon to go by, the nodes' agreed time confirms the date | | readings that outlive their keep |
 
-The commands lost about 460 lines, with `--salvage`, `--give-up` and the S3 fixes below counted in.
+The commands lost about 400 lines, with `--salvage`, `--give-up` and the S3 fixes below counted in.
 
 ## Options
 
@@ -63,6 +63,7 @@ Both rows moved to the README's limits.
 
 **A reading that expires between two backups.** [No backup can save it](bugs/reading-expires-between-backups.md), but one can notice. With `--keep`, it exits with 1 if a dataset has dropped times that the keep covers and that are later than the last backup's start.
 That start is now by the nodes' clocks, which also move the horizon. The backup still counts and cleans up, or a dataset with a short retention would fill the repository.
+An independent test showed that one dataset that is meant to live for an hour then kept the status at 1 for good, which would hide real damage. `--short-lived` exempts such a dataset. Failing only if it was written meanwhile would need a last write in the ledger for each dataset, and would not help a live one.
 What is left is a late reading. Say the retention is 30 days, and a reading that is 29 days and 23 hours old comes an hour after a nightly backup. By the next it is erased, and the catalog and every stream are those of a cluster that never got it.
 A warning would be due every night for every dataset with a retention. A count of such readings in the ledger would have to know when the backups run, and would not bring them back.
 
@@ -85,3 +86,18 @@ An object that was found damaged and is then archived stays damaged, unless 0.5.
 
 The first sketch of rules a to d failed 71 of the repository's 144 tests, which expected joined histories. The old model could only bound what a restore gives, by kinship. The new `BackupModelTest` says for each reading of each dataset's life whether the repository must have it or must not.
 It also has a clock that moves, strangers, lost manifests, salvages and giving up, and at the end it restores every kept backup of every repository again.
+
+It passed 3,000 seeds. Eleven faults were then planted one at a time, and the tests caught each. These are the model's failures of 300 seeds:
+
+| planted | seeds |
+| --- | --- |
+| no check of the history | 293 |
+| a backup passes over a lost one | 243 |
+| damage is given up unasked | 234 |
+| a damaged hour is not fetched again | 134 |
+| no agreed time | 50 |
+| a salvage ignores deletions | 29 |
+| a fallen horizon is forgotten | 2 |
+| joined repositories go on; no notice of expiry; archived is damaged; no look after a lost completion | none. Each has a test of its own |
+
+Lone nodes of 0.5.0 and of 0.5.1 were upgraded, each with a repository that alone held 100 readings. The next backup added only the 5 new ones, and a restore gave all 155.

@@ -229,18 +229,27 @@ class RepositoryIT {
   }
 
   @Test
-  void aBackupThatComesAfterTheRetentionFailsButIsSaved() throws Exception {
+  void aBackupThatComesAfterTheRetentionIsSavedButFailsUnlessThatIsMeant() throws Exception {
     String folder = dir.resolve("late").toString();
     change(one, "PUT", "/v1/datasets/brief?retention=1s", null);
     ok(backup(one, folder, "--keep=forever"));
-    long savedMillis = System.currentTimeMillis();
     one.write(0, "speed", day(10));
+    awaitExpiryOfThePresent();
+    assertFails(
+        "--keep covers the times of brief",
+        backup(one, folder, "--keep=forever", "--short-lived=speed"));
+    ok(restore(folder, "--dataset=speed", "--as=copy"));
+    assertEquals(export(one, "speed"), export(one, "copy"));
+    awaitExpiryOfThePresent();
+    ok(backup(one, folder, "--keep=forever", "--short-lived=brief"));
+  }
+
+  /** In the dataset whose name comes first. */
+  private static void awaitExpiryOfThePresent() throws Exception {
+    long nowMillis = System.currentTimeMillis();
     Gridfold.await(
-        "the horizon to pass the backup",
-        () -> one.json(0, "/v1/datasets").at("/datasets/0/horizon_ms").asLong() > savedMillis);
-    assertFails("--keep covers the times of brief", backup(one, folder, "--keep=forever"));
-    ok(restore(folder, "--dataset=speed", "--as=back"));
-    assertEquals(export(one, "speed"), export(one, "back"));
+        "the horizon to pass the last backup",
+        () -> one.json(0, "/v1/datasets").at("/datasets/0/horizon_ms").asLong() > nowMillis);
   }
 
   @Test
