@@ -18,6 +18,9 @@ The logs of a Spark stream and of Databricks' jobs only list files, so those are
 A folder's name now gives a sensor or a tag to rows that lack it, in place of `FolderTags`, which refused them. It never gives a position or a value: `lat=52` is usually a coarse copy of a column.
 Such files leave the quick path.
 
+Our first walk of a folder took every file that was not hidden. An independent test left Flume's `b.csv.tmp` and an export's `.old` there, and got 4 for a cut 47, and 470 beside its correction.
+A list of such suffixes would never be whole, so a part must have a format's suffix or none.
+
 ## Nulls
 
 `\N` was stored as a sensor: count 3 from 2 sensors, for 1 from 1. So were `NULL`, `NA`, `None` and `nan`.

@@ -29,6 +29,7 @@ class DumpsTest {
         "NULL",
         "null",
         "(null)",
+        "NULL  ",
         "None",
         "NA",
         "<NA>",
@@ -56,13 +57,19 @@ class DumpsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\\N", "NULL", "NA", "-", "\u1d3a\u1d41\u1d38\u1d38"})
+  @ValueSource(
+      strings = {"\\N", "NULL", "NA", " NA", "NA\u00a0", " ", "-", "\u1d3a\u1d41\u1d38\u1d38"})
   void aSensorOfThatNameComesBackFromAnExport(String name) {
     var rows = new RowsBuilder(1);
     rows.add(name, 1_709_280_000_000L, 525_000_000, 134_000_000, 47_000_000);
     assertEquals(
         List.of(name + READ),
         read(CSV, HEAD + new String(CsvExport.page(rows.build(), Tags.NONE), UTF_8)));
+  }
+
+  @Test
+  void norAreBlanks() {
+    assertRefused(2, "nulls=none", CSV, HEAD + "  " + REST);
   }
 
   @Test

@@ -42,6 +42,7 @@ class SmallTimesTest {
     String reason =
         assertThrows(BadInputException.class, () -> read(CSV, row("170928003"))).reason();
     assertFalse(reason.contains("time_unit=ms"), reason);
+    assertRefused(2, "in the future; if it is a date, give time_format=", CSV, row("202601050800"));
     assertRefused(2, "time_unit=s if it is 2024-03-01T08:00:34.000Z", CSV, row("1709280034"));
     assertRefused(2, "would be 1970-01-20", CSV, row("1709280034"), "time_unit=ms");
     assertRefused(

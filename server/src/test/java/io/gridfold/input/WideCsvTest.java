@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Timeout;
 /** A line of very many cells costs little more than its text. */
 class WideCsvTest {
   private static final String HEAD = "sensor,time,lat,lon,value";
-  private static final String ROW = "car,2024-03-05T08:01:00.000Z,52.2,13.4,20";
+  private static final String ROW = "car,2024-03-05T08:01:00Z,52.2,13.4,20";
   private static final int MORE_COLUMNS = 16_384 - 5;
   private static final String WIDEST_HEAD = HEAD + ",x".repeat(MORE_COLUMNS) + "\n";
 

@@ -31,6 +31,14 @@ final class ImportFiles {
   private static final Set<String> NULLS =
       Set.of("__HIVE_DEFAULT_PARTITION__", "__DEFAULT_PARTITION__", "NULL", "null", "None", "nan");
 
+  /**
+   * A part has no suffix, or its format's. Any other may be an unfinished or outdated copy, as with
+   * {@code .tmp}, {@code .bak} and {@code ~}.
+   */
+  private static final Pattern PART =
+      Pattern.compile(
+          "(?i)([^.]*[^.~#]|.*\\.(csv|tsv|txt|json|ndjson|jsonl|geojson|geojsonl|lp|pb|parquet|parq|pq|c\\d{3}))(\\.gz)?");
+
   private final List<Path> files = new ArrayList<>();
   private final List<Path> passedOver = new ArrayList<>();
   private final Set<Path> folders = new HashSet<>();
@@ -63,6 +71,12 @@ final class ImportFiles {
         || (inFolder && HIDDEN.matcher(name).matches())) {
       passedOver.add(path);
     } else if (path.equals(Sources.STANDARD) || !Files.isDirectory(path)) {
+      if (inFolder && !PART.matcher(name).matches()) {
+        throw new IOException(
+            BadInputException.printable(path.toString(), 200)
+                + ": its name does not end as a file of readings does, so it may be an unfinished or outdated copy."
+                + " Move it away, or name the files to import in place of their folder");
+      }
       files.add(path);
     } else if (folders.add(path.toRealPath())) {
       try (Stream<Path> inside = Files.list(path)) {

@@ -2,6 +2,7 @@ package io.gridfold.input.csv;
 
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.text.BadInputException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ final class RowWidth {
   private final int columns;
   private final int named;
 
+  /** The columns up to the last that is read. */
+  private final int read;
+
   /** Whether some row has had that width, so that another cannot be that of all. */
   boolean isShown;
 
@@ -26,12 +30,17 @@ final class RowWidth {
     this.options = options;
     columns = layout.fields().length;
     named = layout.named();
+    read = Arrays.stream(layout.columns()).max().orElseThrow() + 1;
     cells = options.cells > 0 ? options.cells : columns;
     // A header's last separator may be all that makes room for a split cell.
     mostFilled = options.columns == null && options.cells == 0 ? named : Math.min(columns, cells);
-    if (cells < named) {
+    if (cells < read) {
       throw new BadInputException(
-          "cells=" + cells + " is too few for the " + named + " columns up to the last name");
+          "cells="
+              + cells
+              + " is too few for the "
+              + read
+              + " columns up to the last that is read");
     }
   }
 
@@ -65,9 +74,15 @@ final class RowWidth {
 
   private String advice(int found, int filled) {
     if (found < cells) {
-      return found >= named && !isShown && options.cells == 0 && options.columns == null
-          ? ". If only the header ends in a separator, give cells=" + found
-          : "";
+      if (found < read || options.cells > 0) {
+        return "";
+      }
+      return (isShown ? "" : ". If no row has the last columns, give cells=" + found)
+          + (found >= named
+              ? ""
+              : ". If only some rows lack them, pass over the header with skip=1, list the first "
+                  + read
+                  + " in columns=, and end that with ,...");
     }
     String cause =
         filled >= 2 * named - 1

@@ -40,8 +40,8 @@ final class SensorCell {
 
   /** Takes the sensor, or a part of it. */
   void set(Field field, char[] text, int from, int until, boolean inQuotes) {
-    int first = RowDraft.skipBlanks(text, from, until);
-    if (options.checksNulls && NullMarks.is(text, first, RowDraft.dropBlanks(text, first, until))) {
+
+    if (options.checksNulls && NullMarks.is(text, from, until)) {
       quoted &= inQuotes;
       fault =
           "sensor "

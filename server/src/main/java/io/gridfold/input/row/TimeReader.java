@@ -200,13 +200,7 @@ public final class TimeReader {
       throw new BadInputException(
           "time "
               + quote(text, from, until)
-              + (1000 * millis < Times.EARLY_BELOW_MILLIS
-                  ? " is too small for a time, as " + ANOTHER_START
-                  : " is ambiguous, as it is below 1e12; give time_unit=s if it is "
-                      + Times.format(1000 * millis)
-                      + (millis < Times.EARLY_BELOW_MILLIS
-                          ? ""
-                          : ", or time_unit=ms if it is " + Times.format(millis)))
+              + unitAdvice(millis, nowMillis)
               + compactHint(new String(text, from, until - from)));
     }
     // Unless it was before 2001, a time with too few digits ends in a zero.
@@ -226,6 +220,20 @@ public final class TimeReader {
               + InputLimits.ALLOW_EARLY_TIMES);
     }
     return millis;
+  }
+
+  /** It names only a unit that would be taken. */
+  private static String unitAdvice(long number, long nowMillis) {
+    if (1000 * number < Times.EARLY_BELOW_MILLIS) {
+      return " is too small for a time, as " + ANOTHER_START;
+    }
+    return " is ambiguous, as it is below 1e12"
+        + (1000 * number - nowMillis > Times.DAY_MILLIS
+            ? ", and as seconds is in the future"
+            : "; give time_unit=s if it is " + Times.format(1000 * number))
+        + (number < Times.EARLY_BELOW_MILLIS
+            ? ""
+            : "; give time_unit=ms if it is " + Times.format(number));
   }
 
   private static boolean lacksDigits(char[] text, int from, int until) {

@@ -23,9 +23,37 @@ public final class NullMarks {
 
   private NullMarks() {}
 
-  public static boolean is(char[] text, int from, int until) {
+  /** Blanks around a mark do not matter, and blanks alone are one. */
+  public static boolean is(char[] text, int start, int end) {
+    int from = start;
+    int until = end;
+    while (from < until && isBlank(text[from])) {
+      from++;
+    }
+    while (from < until && isBlank(text[until - 1])) {
+      until--;
+    }
     if (from < until && mayBe(until - from, text[until - 1])) {
       for (char[] mark : CHARS) {
+        if (mark[0] == text[from] && Arrays.equals(mark, 0, mark.length, text, from, until)) {
+          return true;
+        }
+      }
+    }
+    return from == until && start < end;
+  }
+
+  /** The same for UTF-8. */
+  public static boolean is(byte[] text, int from, int until) {
+    if (from == until || Times.isDigit((char) text[until - 1])) {
+      return false;
+    }
+    if (text[from] <= ' ' || text[until - 1] <= ' ') {
+      char[] chars = new String(text, from, until - from, UTF_8).toCharArray();
+      return is(chars, 0, chars.length);
+    }
+    if (until - from <= MOST_BYTES) {
+      for (byte[] mark : BYTES) {
         if (mark[0] == text[from] && Arrays.equals(mark, 0, mark.length, text, from, until)) {
           return true;
         }
@@ -34,16 +62,8 @@ public final class NullMarks {
     return false;
   }
 
-  /** The same for UTF-8. */
-  public static boolean is(byte[] text, int from, int until) {
-    if (from < until && mayBe(until - from, (char) text[until - 1])) {
-      for (byte[] mark : BYTES) {
-        if (mark[0] == text[from] && Arrays.equals(mark, 0, mark.length, text, from, until)) {
-          return true;
-        }
-      }
-    }
-    return false;
+  public static boolean isBlank(char c) {
+    return c == ' ' || c == '\t' || c == '\u00a0';
   }
 
   /** Most sensors end in a digit, and no mark does. */
