@@ -47,7 +47,7 @@ class PlainRowsTest {
     int whole = 0;
     for (int trial = 0; trial < 12_000; trial++) {
       InputFormat format = List.of(InputFormat.values()).get(trial % 3);
-      InputOptions options = Inputs.options(OPTIONS[random.nextInt(OPTIONS.length)]);
+      InputOptions options = Inputs.options(OPTIONS[random.nextInt(OPTIONS.length)]).droppingTags();
       String text = spoil(input(format, trial % 100 < 3 ? 400 : 5));
       List<String> expected =
           Inputs.outcome(format, "\ufeff" + text, options.withoutPlainRows(), 1 << 20);
