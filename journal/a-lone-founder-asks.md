@@ -29,7 +29,10 @@ It counts from the first start that has it: whoever adds it vouches for that fol
 
 A restart needs no step, since the voucher says that this very log has counted. A sole voter's voucher used to lose that mark at each start until it had settled again, so a crash in between would have needed an operator. It now keeps it.
 
-**What is left.** A node that is killed before it has ever been ready has no voucher, and asks. An image that still runs 0.5.1 or earlier asks nobody, so the upgrade says to delete those.
+An independent test created `ledger/trusted` twice. The second stayed in the folder and went into an image, which then counted 10 readings for 20. A node that serves now deletes the file.
+Counting only a file that appears while a start waits would also cover a stopped node's image, but would end the documented way to put an old folder back.
+
+**What is left.** An image of a stopped node that has that file is vouched for. A node that is killed before it has ever been ready has no voucher, and asks. An image that still runs 0.5.1 or earlier asks nobody, so the upgrade says to delete those.
 
 ## Two nodes, one path
 

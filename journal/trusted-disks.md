@@ -11,7 +11,7 @@ After a power cut one machine of three stays dead. In a review of 0.5.1, the two
 | --- | --- |
 | give up the wait | plain Raft. A restored disk then loses acknowledged writes, which `butNotIfItsDiskMayLackWhatItWroteWithTheAbsentOne` stages |
 | only `--absent` | needs an operator, at night too |
-| **`trust-disks`, off by default** | a silent member counts as absent after `drop-voter`, 20 s, in the roll call and in the probation |
+| **`trust-disks`, off by default** | a silent member counts as absent after `drop-voter`, 20 s, in the roll call and in the probation. The same two nodes served after 23 s |
 
 Turn it on if no node's disk is ever restored from an image or a snapshot, no copy of a folder runs beside the cluster, and the disks honour `fsync`.
 

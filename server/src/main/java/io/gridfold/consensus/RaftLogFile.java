@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A member's state on its disk. In {@code log}, the first {@link Frame} is a whole state and the
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * before anything is acknowledged. Owned by the consensus loop.
  */
 final class RaftLogFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftLogFile.class);
+
   static final String FOLDER = "ledger";
   static final String LOG = "log";
   static final String REACH = "reach";
@@ -170,6 +174,14 @@ final class RaftLogFile {
   void spendTrust() {
     disk.list(FOLDER).stream().filter(name -> name.startsWith(OUTDATED)).forEach(this::delete);
     delete(TRUSTED);
+  }
+
+  /** A word that no start waits for would go into an image, and vouch for that. */
+  void dropUnaskedTrust() {
+    if (isTrusted() && disk.deleteIfRoom(FOLDER + "/" + TRUSTED)) {
+      LOGGER.warn(
+          "ledger/trusted is deleted, since this node serves. Create it only when a start asks for it.");
+    }
   }
 
   boolean isMarkedOutdated(long lastIndex) {

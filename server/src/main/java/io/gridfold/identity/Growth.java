@@ -146,7 +146,7 @@ final class Growth {
   private static String advice(NodeId founder, String joiner) {
     return ("%1$s is the ledger's only member, and no node joins until the ledger has grown. Restart"
             + " %1$s with `--seed %2$s`, and add a second new node's address to get three members."
-            + " The ledger grows once all of those run")
+            + " The ledger grows once all of those run, unless %1$s has run with stay-alone, which rules that out")
         .formatted(founder, joiner);
   }
 }

@@ -245,6 +245,19 @@ final class GrowthTest {
   }
 
   @Test
+  void aWordThatNoStartAskedForGoesIntoNoImage() {
+    founder.trustFolder();
+    scene.world.runFor(3 * SECONDS);
+    SimDisk.Image image = founder.host().disk().snapshot();
+    grow();
+    write();
+    founder.setSeeds(List.of());
+    scene.world.network().isolate(List.of(founder.host()));
+    putBack(image, true);
+    assertFalse(scene.world.runUntil(founder::isReady, 20 * SECONDS), "it serves");
+  }
+
+  @Test
   void oneThatStaysAloneNeverAsksAndNeverGrows() {
     scene.rig.cluster().loneFounder().leave();
     for (boolean given : List.of(true, false)) {
