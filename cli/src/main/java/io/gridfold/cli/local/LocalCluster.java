@@ -119,9 +119,10 @@ final class LocalCluster implements AutoCloseable {
         if (!processes.get(other).isAlive() && !stopping) {
           var lines = new String(Files.readAllBytes(layout.log(other)), UTF_8).lines().toList();
           throw new IOException(
-              "%s ended before it served. %s ends with:%n%s"
+              "%s ended before it served, with status %d. %s ends with:%n%s"
                   .formatted(
                       Layout.name(other),
+                      processes.get(other).exitValue(),
                       layout.log(other),
                       String.join(
                           "\n", lines.subList(Math.max(0, lines.size() - 20), lines.size()))));
