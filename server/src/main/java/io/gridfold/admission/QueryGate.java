@@ -2,6 +2,7 @@ package io.gridfold.admission;
 
 import static io.gridfold.env.Tuning.MILLIS;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.Loop;
 import io.gridfold.env.QueryLoops;
@@ -19,7 +20,7 @@ import java.util.List;
  */
 public final class QueryGate {
   /** A line with a longer wait is long. In overload, that is all the line there is. */
-  public static final long TARGET_NANOS = 50 * MILLIS;
+  public static final long TARGET_NANOS = 40 * MILLIS;
 
   private static final long SWEEP_NANOS = 20 * MILLIS;
   private static final int HEAP_BYTES_A_SEARCH = 8_192;
@@ -47,6 +48,9 @@ public final class QueryGate {
 
   private static final class DatasetLine extends Rota.Line {
     final ArrayDeque<Waiting> searches = new ArrayDeque<>();
+
+    /** Whether it has been too long since its token's overload began. */
+    boolean floods;
   }
 
   private static final class TokenLine extends Rota.Line {
@@ -58,6 +62,7 @@ public final class QueryGate {
   private final QueryLoops threads;
   private final int most;
   private final Rota<TokenLine> tokens = new Rota<>(TokenLine::new);
+  private final AtomicInteger expected = new AtomicInteger();
   private final Runnable turn = this::runNext;
 
   /** The turns that the threads have yet to take. There is one for each search, or more. */
@@ -112,14 +117,25 @@ public final class QueryGate {
       return false;
     }
     synchronized (this) {
-      if (tokens.find(asker.token()) instanceof TokenLine token
+      if (!(tokens.find(asker.token()) instanceof TokenLine token
           && token.overload.isOn()
-          && waitNanos(asker) > TARGET_NANOS) {
+          && token.datasets.find(asker.dataset()) instanceof DatasetLine dataset)) {
+        return false;
+      }
+      long ahead = ahead(asker);
+      if (timeFor(ahead) > TARGET_NANOS) {
         token.overload.onRefused(loop.nanoTime());
+        dataset.floods = true;
         return true;
       }
-      return false;
+      // A slow round would bring all its queries at once. It is no reason to stay in overload.
+      return dataset.floods && timeFor(ahead + expected.get()) > 2 * TARGET_NANOS;
     }
+  }
+
+  /** Counts the queries that are getting their cut, and may then enter. */
+  public void expect(int change) {
+    expected.addAndGet(change);
   }
 
   /** Puts a search at the end of its line, or refuses it if that has used up its memory. */
@@ -234,6 +250,7 @@ public final class QueryGate {
     long waitNanos = timeFor(shareOf(token.size));
     token.overload.look(longestNanos > TARGET_NANOS, token.size, size, waitNanos, now);
     for (DatasetLine dataset : token.datasets.all()) {
+      dataset.floods &= token.overload.isOn();
       int dropped = 0;
       while (dataset.searches.peek() instanceof Waiting oldest
           && (now - oldest.search.deadlineNanos() > 0
@@ -246,6 +263,6 @@ public final class QueryGate {
       tokens.remove(token, dropped);
       size -= dropped;
     }
-    token.datasets.forgetEmpty(_ -> true);
+    token.datasets.forgetEmpty(dataset -> !dataset.floods);
   }
 }

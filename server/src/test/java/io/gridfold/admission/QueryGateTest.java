@@ -29,6 +29,7 @@ class QueryGateTest {
   private final Client client = new Client("a", "speed", MILLIS);
   private long nowNanos;
   private long numbers;
+  private long roundEndsAtNanos;
 
   /** It is the main loop too, which no search holds up. */
   private final class Core implements Loop, QueryLoops {
@@ -115,6 +116,12 @@ class QueryGateTest {
         var query = new Query(this, nowNanos + REQUEST_NANOS);
         if (gate.refuses(asker)) {
           query.refuse();
+        } else if (nowNanos < roundEndsAtNanos) {
+          gate.expect(1);
+          core.schedule(roundEndsAtNanos - nowNanos, () -> {
+            gate.expect(-1);
+            gate.enter(query);
+          });
         } else {
           gate.enter(query);
         }
@@ -263,6 +270,17 @@ class QueryGateTest {
     client.ask(2_000);
     client.offer(capacity / 2, 5);
     assertEquals(0, client.refused);
+  }
+
+  @Test
+  void aSlowRoundInOverloadMakesNoRefusalLate() {
+    client.offer(3_000, 3);
+    client.forget();
+    roundEndsAtNanos = nowNanos + 110 * MILLIS;
+    client.offer(3_000, 1);
+    assertEquals(0, client.refusedLate);
+    assertEquals(client.served, client.prompt);
+    assertTrue(client.served > 900, client.served + " were served");
   }
 
   /** Its backlog would otherwise grow in the client, where no answer is prompt. */
