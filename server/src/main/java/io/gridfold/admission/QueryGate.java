@@ -2,13 +2,13 @@ package io.gridfold.admission;
 
 import static io.gridfold.env.Tuning.MILLIS;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.Loop;
 import io.gridfold.env.QueryLoops;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The one place where small searches wait, a client's and a peer's alike. One is under way for each
@@ -254,7 +254,7 @@ public final class QueryGate {
       int dropped = 0;
       while (dataset.searches.peek() instanceof Waiting oldest
           && (now - oldest.search.deadlineNanos() > 0
-              || (token.overload.isOn() && now - oldest.sinceNanos > 2 * TARGET_NANOS))) {
+              || (token.overload.isOn() && now - oldest.sinceNanos > 3 * TARGET_NANOS))) {
         late.add(dataset.searches.remove().search);
         token.overload.onRefused(now);
         dropped++;

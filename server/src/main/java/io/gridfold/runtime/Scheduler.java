@@ -22,9 +22,7 @@ public final class Scheduler {
     loops = new SearchThreads(cores, SharePolicy.NICE);
     sockets =
         new MultiThreadIoEventLoopGroup(
-            SharePolicy.socketLoops(cores),
-            new DefaultThreadFactory("http", true),
-            HalfOpenEpoll.newFactory());
+            cores, new DefaultThreadFactory("http", true), HalfOpenEpoll.newFactory());
     // A thread inherits the priority of the one that starts it, so they start here.
     sockets.forEach(loop -> loop.execute(() -> {}));
     pools = new SharePolicy<>(loops, small, System::nanoTime, new RealPools(meters));
@@ -52,7 +50,7 @@ public final class Scheduler {
     pools.io.execute(() -> Nice.set("C2 Compiler", SharePolicy.LAST_NICE));
   }
 
-  /** The loops for clients' connections. They never search. */
+  /** The loops for clients' connections. They never search, and have the feed's priority. */
   public EventLoopGroup connections() {
     return sockets;
   }

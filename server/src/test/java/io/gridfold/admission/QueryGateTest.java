@@ -118,10 +118,12 @@ class QueryGateTest {
           query.refuse();
         } else if (nowNanos < roundEndsAtNanos) {
           gate.expect(1);
-          core.schedule(roundEndsAtNanos - nowNanos, () -> {
-            gate.expect(-1);
-            gate.enter(query);
-          });
+          core.schedule(
+              roundEndsAtNanos - nowNanos,
+              () -> {
+                gate.expect(-1);
+                gate.enter(query);
+              });
         } else {
           gate.enter(query);
         }

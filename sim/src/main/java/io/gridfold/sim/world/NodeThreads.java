@@ -43,10 +43,7 @@ public final class NodeThreads {
     Hardware.Spec spec = hardware.spec;
     Cost.Launch launch = spec.small() ? Cost.Launch.SMALL : Cost.Launch.LARGE;
     compiler = new Compiler(this, launch);
-    sockets =
-        Stream.generate(() -> new SimSocketLoop(this))
-            .limit(SharePolicy.socketLoops(spec.nodeCores()))
-            .toList();
+    sockets = Stream.generate(() -> new SimSocketLoop(this)).limit(spec.nodeCores()).toList();
     var loops = new SimSearchThreads(this, spec.nodeCores());
     var pools = new SharePolicy<>(loops, spec.small(), process::nanoTime, new Pools());
     pools.folding.stepped = true;
