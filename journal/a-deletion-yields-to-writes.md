@@ -24,6 +24,7 @@ Only progress rests on that timer. `RecentCuts`, the second kind of message, and
 | the prototype, simulated, a client that needs 0.1 s | 3 | 237 ms | 25 ms |
 | the same, 1.5 s | 3 | 3,058 ms | 25 ms |
 | the prototype on three real nodes under a feed, five commands | all ran | 118 ms | |
+| as built, on three real nodes and four shared cores, under 12 writers and 200,000 readings a second: the manual's loop three times, from cut 0 | 3, 3 and 4 | 90 ms. Each deletion gave the 12 writers one 503 | |
 
 `underAFeedItTakesAFewRequestsAndNoWriteFails` holds the count. The second 409 comes from writes that were under way when the pause began.
 The prototype polled each held write every 20 ms, and paused by the command's name, which for `accept-loss` is no dataset's. `PausedWrites` lets them go at the cut that runs the command, and goes by the tiles.

@@ -1,6 +1,6 @@
 """A lone node must never mix a folder that it has upgraded with a part of one that the earlier release went on writing.
 
-GRIDFOLD_OLD_HOME must name a built checkout of 0.4.0 or 0.4.1. That release must also refuse the upgraded folder, and do it
+GRIDFOLD_OLD_HOME must name a built checkout of 0.4.0 to 0.5.1. That release must also refuse the upgraded folder, and do it
 no harm. The control mixes nothing.
 """
 import os
