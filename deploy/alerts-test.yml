@@ -6,8 +6,8 @@ tests:
     input_series:
       - { series: 'up{job="gridfold",instance="a"}', values: 1x4 0+0x30 }
       - { series: 'up{job="gridfold",instance="b"}', values: 1x9 0+0x25 }
-      - { series: 'gridfold_ready{job="gridfold",instance="a"}', values: 1x4 stale }
-      - { series: 'gridfold_ready{job="gridfold",instance="b"}', values: 1x9 stale }
+      - { series: 'gridfold_serving{job="gridfold",instance="a"}', values: 1x4 stale }
+      - { series: 'gridfold_serving{job="gridfold",instance="b"}', values: 1x9 stale }
     promql_expr_test:
       - { expr: &critical 'count by (alertname) (ALERTS{severity="critical",alertstate="firing"})', eval_time: 9m, exp_samples: [] }
       - { expr: *critical, eval_time: 11m, exp_samples: &unavailable [{ labels: '{alertname="GridfoldClusterUnavailable"}', value: 1 }] }
@@ -36,7 +36,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="gridfold",instance="a"}', values: 1x4 stale }
-      - { series: 'gridfold_ready{job="gridfold",instance="a"}', values: 1x4 stale }
+      - { series: 'gridfold_serving{job="gridfold",instance="a"}', values: 1x4 stale }
     promql_expr_test:
       - { expr: *critical, eval_time: 7m, exp_samples: *unavailable }
 

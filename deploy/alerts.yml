@@ -20,8 +20,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is catching up, checking its files, or cut off from the ledger. See its log."
       - alert: GridfoldClusterUnavailable
-        # Nodes of 0.5.0 have only the second metric.
-        expr: absent(gridfold_serving{job="gridfold"} == 1 or gridfold_ready{job="gridfold"} == 1)
+        expr: absent(gridfold_serving{job="gridfold"} == 1)
         for: 30s
         labels: { severity: critical }
         annotations:

@@ -143,7 +143,7 @@ final class Founding {
             Refusal.Reason.INVALID,
             "node "
                 + founder
-                + " runs an earlier release, or does not count itself among the founders; give each of them the same release and the same founders");
+                + " does not count itself among the founders; give each of them the same founders");
       }
       if (answers.get(founder) instanceof TellEmpty answer && !answer.founders().equals(founders)) {
         return new Refusal(

@@ -18,8 +18,7 @@ public sealed interface IdentityMessage extends Message {
 
   /**
    * Takes the place of a {@link TellCluster} that says no, from a founder or a node that has
-   * served. Releases before 0.5.1 neither send nor take it, so they found no cluster with later
-   * ones.
+   * served.
    *
    * @param servedId the cluster that the sender's voucher names
    */

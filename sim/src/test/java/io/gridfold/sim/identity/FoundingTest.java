@@ -170,9 +170,8 @@ class FoundingTest {
         scene.call(first, node -> node.bootstrap(List.of("0123"))).isCompletedExceptionally());
   }
 
-  /** It would stop at the first entry, whose feature level it lacks. */
   @Test
-  void norWithAFounderOfAnEarlierRelease() {
+  void norWithAFounderThatAnswersAsIfItWereNone() {
     var scene = new Scene(1, 3);
     scene.founders.forEach(node -> node.host().reboot());
     unmountAll(scene);
@@ -185,7 +184,9 @@ class FoundingTest {
                 : message);
     scene.world.runFor(SECONDS);
     scene.assertNotFounded(
-        scene.founders.getFirst(), Refusal.Reason.INVALID, "n2 runs an earlier release");
+        scene.founders.getFirst(),
+        Refusal.Reason.INVALID,
+        "n2 does not count itself among the founders");
   }
 
   @Test
