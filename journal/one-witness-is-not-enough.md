@@ -47,6 +47,7 @@ The simulation's operator (`OldDisk`) empties a folder only if it was really rol
 `chaos` copies a folder and puts it back within one start, so it needs no such step.
 
 **What is left.** Two folders from a trial are two witnesses. That is [the limit on two old disks](what-no-start-can-tell.md), seen from the other side.
+I had expected five members to need three such folders. An independent test gave them two, from a trial of three, and all five counted 80 readings for 30. The two members that were not in the trial see nothing amiss, and with them the two folders make four of five.
 
 ## Buffer files
 

@@ -236,7 +236,7 @@ public final class PeerGate {
       return obstacle;
     }
     String waits =
-        "this node waits to join its cluster; check that the ledger's members run and can be reached";
+        "this node waits to join its cluster; check that the ledger's members run and can be reached, and what their /readyz says";
     if (addresses.isDisplaced()) {
       return waits
           + ". It was given none of the addresses that its folder remembers, so it dials only "

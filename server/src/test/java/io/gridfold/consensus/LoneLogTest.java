@@ -10,6 +10,7 @@ import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Meters;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Voucher;
 import io.gridfold.runtime.FileDisk;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -17,6 +18,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -195,6 +197,25 @@ class LoneLogTest {
         };
     return (Disk)
         Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, calls);
+  }
+
+  @Test
+  void aVoucherShowsItStillAloneOnlyOnceAStartHasCounted() throws IOException {
+    write(SELF);
+    Voucher voucher = Voucher.onHeap();
+    var seen = new ArrayList<Boolean>();
+    for (int start = 0; start < 4; start++) {
+      var log = new Log(new FileDisk(folder), voucher, List.of(SELF));
+      log.account(SELF, new DamageReports(Meters.NONE));
+      log.know(log.standing().known(), false);
+      log.sync();
+      seen.add(log.isStillAlone());
+      if (start == 1) {
+        log.prove();
+      }
+      log.close();
+    }
+    assertEquals(List.of(false, false, true, true), seen);
   }
 
   @Test

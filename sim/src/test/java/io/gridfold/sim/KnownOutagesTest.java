@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.env.Disk;
 import io.gridfold.intake.IntakeMessage.FetchedChunks;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
 import io.gridfold.node.Assurances;
@@ -108,6 +109,8 @@ final class KnownOutagesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void butNoEmptyOrDamagedLogIsTrusted(boolean emptied) {
+    scene.world.runFor(100 * MILLIS);
+    long nextRecord = other.host().disk().sizeBytes("ledger/log");
     scene.world.network().isolate(List.of(leader.host()));
     scene.write(other, scene.newReadings(5));
     trustDisksAndLoseTheThird();
@@ -117,8 +120,13 @@ final class KnownOutagesTest {
     } else {
       other
           .host()
-          .disk()
-          .flipBit("ledger/log", other.host().disk().sizeBytes("ledger/log") * 3 / 4);
+          .start(env -> {
+            try (Disk.Editor log = env.disk().edit("ledger/log")) {
+              log.write(nextRecord, List.of(new byte[] {1, 2, 3, 4}));
+              log.sync();
+            }
+          });
+      other.host().crash();
     }
     for (int start = 0; start < 2; start++) {
       assertFalse(scene.world.runUntil(leader::serves, 60 * SECONDS));
