@@ -60,8 +60,21 @@ public final class Gridfold {
   /** The same for a ready body, such as {@code text/csv}, with the HTTP API's parameters. */
   public WriteResult write(
       String dataset, String contentType, byte[] body, Map<String, String> parameters) {
-    String path = new Query(dataset, parameters).path("readings");
-    return caller.write(new Request("POST", path, contentType, body, false));
+    return Objects.requireNonNull(
+        write(List.of(dataset), contentType, body, parameters).get(dataset));
+  }
+
+  /**
+   * The same for reports that hold a value for each of up to 16 datasets. It returns once all their
+   * shares are stored. Each result has the bad rows of the whole body.
+   */
+  public Map<String, WriteResult> write(
+      List<String> datasets, String contentType, byte[] body, Map<String, String> parameters) {
+    if (datasets.isEmpty() || datasets.stream().anyMatch(name -> name.contains(","))) {
+      throw new IllegalArgumentException("give a list of datasets' names, not " + datasets);
+    }
+    String path = new Query(String.join(",", datasets), parameters).path("readings");
+    return caller.write(new Request("POST", path, contentType, body, false), datasets);
   }
 
   /** A writer that gathers single readings into batches. Close it. */

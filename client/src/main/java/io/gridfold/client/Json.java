@@ -1,7 +1,9 @@
 package io.gridfold.client;
 
 import java.io.ByteArrayOutputStream;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamWriteFeature;
@@ -32,24 +34,36 @@ final class Json {
     }
   }
 
-  static WriteResult writeResult(byte[] reply, Attempts attempts) {
+  /** In the datasets' order. */
+  static Map<String, WriteResult> writeResults(
+      byte[] reply, List<String> datasets, Attempts attempts) {
     JsonNode tree = read(reply, JsonNode.class);
-    if (!tree.has("accepted") || !tree.has("cut")) {
+    var results = new LinkedHashMap<String, WriteResult>();
+    for (String dataset : datasets) {
+      JsonNode share = datasets.size() == 1 ? tree : tree.path("datasets").path(dataset);
+      results.put(dataset, writeResult(tree, share, attempts));
+    }
+    return results;
+  }
+
+  private static WriteResult writeResult(JsonNode tree, JsonNode share, Attempts attempts) {
+    if (!share.has("accepted") || !share.has("cut")) {
       throw new GridfoldException(200, "the reply is no acknowledgement; check the URL", null);
     }
-    long cut = tree.path("cut").asLong();
+    long cut = share.path("cut").asLong();
     return new WriteResult(
-        tree.path("accepted").asLong(),
+        share.path("accepted").asLong(),
         cut,
         tree.path("rejected").asLong(0),
         tree.path("errors")
             .valueStream()
             .map(error -> MAPPER.treeToValue(error, WriteResult.BadRow.class))
             .toList(),
-        tree.path("expired").asLong(0),
-        attempts.othersMayCount() ? 0 : tree.path("earliest_cut").asLong(cut),
+        share.path("expired").asLong(0),
+        attempts.othersMayCount() ? 0 : share.path("earliest_cut").asLong(cut),
         attempts.sent(),
-        tree.path("passed_over").asLong(0));
+        tree.path("passed_over").asLong(0),
+        share.path("missing").asLong(0));
   }
 
   static String errorMessage(int status, byte[] reply) {

@@ -15,6 +15,7 @@ import java.util.List;
  * @param attempts how many requests the client sent, which is 1 if it neither retried nor hedged
  * @param passedOver the lines of CSV that were taken for titles or comments, or that {@code skip=}
  *     covers
+ * @param missing the rows that had no value for this dataset, under {@code missing=skip}
  */
 public record WriteResult(
     long accepted,
@@ -24,7 +25,8 @@ public record WriteResult(
     long expired,
     long earliestCut,
     int attempts,
-    long passedOver) {
+    long passedOver,
+    long missing) {
   /** A row's line, or its number in a JSON array, from 1, and what is wrong with it. */
   public record BadRow(long line, String message) {}
 }

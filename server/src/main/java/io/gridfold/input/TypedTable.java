@@ -3,6 +3,7 @@ package io.gridfold.input;
 import io.gridfold.input.csv.CsvLayout;
 import io.gridfold.input.row.Batches;
 import io.gridfold.input.row.Field;
+import io.gridfold.input.row.FurtherDrafts;
 import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
@@ -13,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Makes readings of a Parquet table, whose cells the caller spells out one by one. They are judged
@@ -22,7 +24,11 @@ import java.util.function.LongSupplier;
 public final class TypedTable {
   private static final int DATED = Field.TIME.bit() | Field.DATE.bit();
 
+  private final CsvLayout layout;
+
+  /** For each column, the mask of the fields that it holds for any dataset. */
   private final int[] fields;
+
   private final int heldFields;
   private final Batches batches;
 
@@ -40,20 +46,13 @@ public final class TypedTable {
       int batchRows,
       Consumer<Parsed> sink) {
     options.requireSuit(InputFormat.PARQUET);
-    CsvLayout layout = CsvLayout.of(',', columns, options);
-    if (layout.missing() != 0) {
-      throw new BadInputException(options.names.missing(Field.first(layout.missing()), "column"));
+    layout = CsvLayout.of(',', columns, options);
+    if (layout.fault(options) instanceof String fault) {
+      throw new BadInputException(fault);
     }
-    if (layout.repeated() != 0) {
-      throw new BadInputException(options.names.repeated(Field.first(layout.repeated()), "column"));
-    }
-    if (options.constantE6 != null && layout.column(Field.VALUE) >= 0) {
-      throw new BadInputException(InputOptions.CONSTANT_AND_VALUE);
-    }
-
     this.options = options;
     noHemispheres = layout.noHemispheres();
-    fields = layout.fields();
+    fields = IntStream.range(0, columns.size()).map(layout::fieldsOfAny).toArray();
     heldFields = layout.held();
     batches = new Batches(InputFormat.PARQUET, options, batchRows, batchRows, sink);
     draft = new RowDraft(options, '.', clockMillis, batches);
@@ -86,13 +85,15 @@ public final class TypedTable {
     if (fields[column] == 0) {
       draft.passUnread(chars, 0, text.length());
     }
-    for (int mask = fields[column]; mask != 0; mask &= mask - 1) {
-      if (isNumber) {
-        draft.setNumber(Field.first(mask), chars, 0, text.length());
-      } else {
-        draft.set(Field.first(mask), chars, 0, text.length());
-      }
-    }
+    each(
+        column,
+        (own, field) -> {
+          if (isNumber) {
+            own.setNumber(field, chars, 0, text.length());
+          } else {
+            own.set(field, chars, 0, text.length());
+          }
+        });
     // Data frames make such a time of any number in a wrong unit, and nobody sees it in a table.
     if ((fields[column] & DATED) != 0 && !options.allowsEarlyTimes && isIn1970(text)) {
       fail(
@@ -107,19 +108,21 @@ public final class TypedTable {
     return time.length() > 5 && time.charAt(0) == '1' && time.indexOf("1970-") == 0;
   }
 
-  /** Takes a null, which only a tag may be. */
+  /** Takes a null, which only a tag or a value may be. */
   public void setNull(int column) {
-    if (!holdsOnlyTags(column)) {
-      fail(column, "is null");
-    }
+    each(column, (own, field) -> own.setNull(field, "is null"));
   }
 
   /** Makes the row bad, for a fault such as "is not UTF-8". */
   public void fail(int column, String fault) {
-    if (fields[column] != 0) {
-      Field field = Field.first(fields[column]);
-      draft.fail(field, options.names.title(field) + " " + fault);
+    each(column, (own, field) -> own.fail(field, own.options.names.title(field) + " " + fault));
+  }
+
+  private void each(int column, FurtherDrafts.Cell cell) {
+    for (int mask = layout.fields()[column]; mask != 0; mask &= mask - 1) {
+      cell.read(draft, Field.first(mask));
     }
+    layout.readFurther(column, draft.further, cell);
   }
 
   /** Throws {@link BadInputException} for a bad row, unless those are skipped. */

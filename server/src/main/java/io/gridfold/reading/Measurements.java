@@ -94,6 +94,11 @@ public record Measurements(List<String> names, boolean areDeclared) {
     return name.equals(ANY) ? "'*'" : name;
   }
 
+  /** Whether a message is one dataset's {@link #fault}. */
+  public static boolean isFault(String message, String dataset) {
+    return isFault(message) && message.contains(" gridfold measurements " + dataset + " ");
+  }
+
   /** Whether a message is a {@link #fault}. */
   public static boolean isFault(String message) {
     return message.startsWith(FAULT);

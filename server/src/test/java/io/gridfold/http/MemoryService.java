@@ -71,6 +71,7 @@ public final class MemoryService implements Service {
   public volatile Sending lastSending;
   volatile long tokensDigest;
   public volatile Refusal refusal;
+  final Map<String, Refusal> refusedWrites = new ConcurrentHashMap<>();
   public volatile boolean checking;
   volatile String overloaded = "";
   public volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
@@ -118,6 +119,9 @@ public final class MemoryService implements Service {
   public CompletableFuture<Written> write(
       String dataset, Tags readWith, String measured, Rows rows) {
     return answer(() -> {
+      if (refusedWrites.get(dataset) instanceof Refusal its) {
+        throw its;
+      }
       if (!readWith.equals(tags(dataset))) {
         throw new Refusal.TagsChanged(doubtedCut);
       }

@@ -15,7 +15,6 @@ import io.gridfold.reading.Tags;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,7 +47,7 @@ class CsvStreamTest {
       Parsed read =
           Input.parse(
               InputFormat.CSV,
-              InputOptions.ofRequest(Map.of(), Tags.NONE),
+              InputOptions.DEFAULTS,
               sent.toByteArray(),
               StoredReadings.CLOCK_MILLIS);
       assertEquals(600, read.rows().size());

@@ -61,12 +61,13 @@ public final class BinaryFormat {
   public void check(InputOptions options) {
     options.requireSuit(InputFormat.JSON);
     if (shape != null) {
-      new WantedNames(options).requireIn(shape);
+      options.all().forEach(own -> new WantedNames(own).requireIn(shape));
     }
   }
 
   /** For records that are at hand now: it asks a registry only once for an id that it lacks. */
   public BinaryInput input(InputOptions options) {
-    return new BinaryInput(decoders.apply(new WantedNames(options)), options);
+    // Its JSON may begin as an export does, but is none.
+    return new BinaryInput(decoders.apply(new WantedNames(options)), options.droppingTags());
   }
 }

@@ -31,7 +31,11 @@ final class WantedNames {
   WantedNames(InputOptions options) {
     this.options = options;
     names = options.names;
-    Field.ALL.stream().filter(names::isGiven).forEach(one -> paths.add(dotted(names.wanted(one))));
+    for (InputOptions own : options.all()) {
+      Field.ALL.stream()
+          .filter(own.names::isGiven)
+          .forEach(one -> paths.add(dotted(own.names.wanted(one))));
+    }
     if (options.rows != null) {
       paths.add(dotted(options.rows));
     }
@@ -40,7 +44,8 @@ final class WantedNames {
   /** Whether a member of this name may be read, at whatever depth. */
   boolean has(String name) {
     String step = dotted(name);
-    return names.match(name).fields() != 0 || paths.stream().anyMatch(path -> path.contains(step));
+    return options.all().stream().anyMatch(own -> own.names.match(name).fields() != 0)
+        || paths.stream().anyMatch(path -> path.contains(step));
   }
 
   /** Whether a member of this name may be the one that holds a field. */

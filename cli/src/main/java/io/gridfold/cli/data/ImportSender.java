@@ -1,5 +1,6 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.input.row.Destination;
 import io.gridfold.input.row.Quantity;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.reading.Measurements;
@@ -10,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** Sends an import's rows to one dataset, which its first batch may make. Thread-safe. */
 final class ImportSender {
   /** Those that the rows must be read with. */
-  final Tags tags;
+  private final Tags tags;
 
   /** Likewise, or null if the first batch is to make the dataset. */
-  final @Nullable Measurements measurements;
+  private final @Nullable Measurements measurements;
 
   private final Uploader uploader;
   private final String dataset;
@@ -27,6 +28,10 @@ final class ImportSender {
     measurements = target.declaration().measurements();
   }
 
+  Destination destination() {
+    return new Destination(dataset, tags, measurements);
+  }
+
   void send(Rows rows, String type) {
     if (rows.size() == 0) {
       return;
@@ -38,7 +43,7 @@ final class ImportSender {
         // It goes alone, so that all later batches can name the dataset that it makes.
         uploader.send(dataset, tags, rows, known.addTo(type));
         uploader.await();
-        target.refreshOnceMadeBy(uploader.cut());
+        target.refreshOnceMadeBy(uploader.cut(dataset));
         return;
       }
     }

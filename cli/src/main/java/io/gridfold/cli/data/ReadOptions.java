@@ -1,10 +1,10 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.input.row.Destination;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.text.BadInputException;
-import io.gridfold.reading.Measurements;
-import io.gridfold.reading.Tags;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -41,8 +41,19 @@ public final class ReadOptions {
   @Option(names = "--lon", paramLabel = "NAME", description = "The longitude's column or key.")
   private @Nullable String lon;
 
-  @Option(names = "--value", paramLabel = "NAME", description = "The value's column or key.")
+  @Option(
+      names = "--value",
+      paramLabel = "NAME",
+      description =
+          "The value's column or key, or one for each dataset, as in speed,battery.level.")
   private @Nullable String value;
+
+  @Option(
+      names = "--missing",
+      paramLabel = "RULE",
+      description =
+          "For a value that is absent, empty or null: fail, skip or zero. Default: fail, or skip for several datasets.")
+  private @Nullable String missing;
 
   @Option(names = "--position", paramLabel = "NAME", description = "One that holds lat,lon.")
   private @Nullable String position;
@@ -177,21 +188,27 @@ public final class ReadOptions {
   private boolean dropTags;
 
   /** Whether they cannot be understood without the dataset's tags. */
-  boolean namesTags() {
+  boolean namesTags(List<String> datasets) {
     return !tagColumns.isEmpty()
         || unknown != null
-        || InputOptions.checkWithoutTags(parameters("fail"));
+        || InputOptions.checkWithoutTags(parameters("fail"), datasets);
   }
 
-  /** Fails at an option that is wrong whatever tags the dataset has. */
-  public void check(String onError) {
-    var _ = checked(() -> InputOptions.checkWithoutTags(parameters(onError)));
+  /** Gives the datasets of a list. Fails at an option that is wrong whatever tags they have. */
+  public List<String> check(String list, String onError) {
+    List<String> datasets = checked(() -> Destination.namesIn(list));
+    var _ = checked(() -> InputOptions.checkWithoutTags(parameters(onError), datasets));
+    return datasets;
   }
 
-  public InputOptions toInputOptions(String dataset, String onError, Tags tags) {
+  public boolean namesSensor() {
+    return sensor != null;
+  }
+
+  public InputOptions toInputOptions(List<Destination> destinations, String onError) {
     Map<String, String> parameters = parameters(onError);
     tagColumns.forEach((tag, name) -> parameters.put(InputOptions.TAG_PREFIX + tag, name));
-    return checked(() -> InputOptions.of(parameters, tags).forDataset(dataset, Measurements.ALL));
+    return checked(() -> InputOptions.of(parameters, destinations));
   }
 
   /** All but those of tags. */

@@ -2,67 +2,95 @@ package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.Declaration;
 import io.gridfold.cli.data.Target;
+import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.input.row.Parsed;
-import io.gridfold.reading.Rows;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
- * Stores a batch of records in one known dataset, with all the tags that it has declared by then.
- * One thread uses it.
+ * Stores a batch of records in some known datasets, with all the tags that they have declared by
+ * then. Its lists have an element for each dataset. One thread uses it.
  */
-record BatchStore(Target target, RecordForm form, RecordWriter writer) {
-  /** Each record as it was read, and what became of all their rows. */
-  record Stored(List<Parsed> records, RecordWriter.Outcome outcome) {}
+record BatchStore(List<Target> targets, RecordForm form, List<RecordWriter> writers)
+    implements AutoCloseable {
+  /** Each record as it was read, and what became of all their rows in each dataset. */
+  record Stored(List<Parsed> records, List<RecordWriter.Outcome> outcomes) {}
 
-  Stored store(List<byte[]> values) {
+  BatchStore(List<Target> targets, RecordForm form, Gridfold cluster) {
+    this(
+        targets,
+        form,
+        form.datasets().stream().map(name -> new RecordWriter(cluster, name)).toList());
+  }
+
+  Stored store(List<ConsumerRecord<byte[], byte[]>> records) {
     // Asked after the records came, so that no name which was declared before them is called bad.
-    target.refresh();
+    targets.forEach(Target::refresh);
     while (true) {
-      Declaration declared = target.declaration();
+      List<Declaration> declared = targets.stream().map(Target::declaration).toList();
       try {
-        Stored stored = store(values, declared);
-        if (declared.exists() || stored.outcome.stored() + stored.outcome.expired() == 0) {
+        Stored stored = store(records, declared);
+        boolean madeOne = false;
+        for (int at = 0; at < targets.size(); at++) {
+          RecordWriter.Outcome outcome = stored.outcomes.get(at);
+          if (!declared.get(at).exists() && outcome.stored() + outcome.expired() > 0) {
+            // The offsets will name a dataset, and only a write for that one shows that it has the
+            // rows.
+            targets.get(at).refreshOnceMade();
+            madeOne = true;
+          }
+        }
+        if (!madeOne) {
           return stored;
         }
-        // The offsets will name a dataset, and only a write for that one shows that it has the
-        // rows.
-        target.refreshOnceMade();
       } catch (GridfoldException refusal) {
-        writer.abandon();
-        if (!target.refresh()) {
+        writers.forEach(RecordWriter::abandon);
+        if (targets.stream().filter(Target::refresh).toList().isEmpty()) {
           throw refusal;
         }
       }
     }
   }
 
-  private Stored store(List<byte[]> values, Declaration declared) {
-    var reader = form.reader(declared.tags());
+  private Stored store(List<ConsumerRecord<byte[], byte[]>> records, List<Declaration> declared) {
+    RecordReader reader = form.reader(targets);
     long nowMillis = System.currentTimeMillis();
-    writer.writeFor(declared);
-    var records = new ArrayList<Parsed>(values.size());
-    var refusals = new HashMap<String, Optional<String>>();
-    for (byte[] value : values) {
-      Parsed read = reader.read(value, nowMillis);
-      records.add(
-          refusals
-              .computeIfAbsent(read.quantity(), writer::refusalOf)
-              .map(cause -> refused(read, cause))
-              .orElse(read));
-      writer.add(records.getLast().rows());
+    for (int at = 0; at < writers.size(); at++) {
+      writers.get(at).writeFor(declared.get(at));
     }
-    return new Stored(records, writer.flush());
+    var all = new ArrayList<Parsed>(records.size());
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      Parsed read = reader.read(record.value(), nowMillis);
+      Parsed taken =
+          unlessRefused(form.hasSensorInKey() ? KeySensor.give(record.key(), read) : read);
+      all.add(taken);
+      for (int at = 0; at < writers.size(); at++) {
+        writers.get(at).add(taken.shares().get(at).rows());
+      }
+    }
+    writers.forEach(RecordWriter::sendRest);
+    return new Stored(all, writers.stream().map(RecordWriter::flush).toList());
   }
 
-  private static Parsed refused(Parsed record, String cause) {
-    return new Parsed(
-        Rows.NONE,
-        record.rejected() + record.rows().size(),
-        List.of(new Parsed.BadRow(1, cause)),
-        record.passedOver());
+  /** A measurement that one dataset does not take makes the record bad for all. */
+  private Parsed unlessRefused(Parsed record) {
+    for (int at = 0; at < writers.size(); at++) {
+      Optional<String> cause = writers.get(at).refusalOf(record.shares().get(at).quantity());
+      if (cause.isPresent()) {
+        return Parsed.bad(
+            writers.size(),
+            record.rejected() + record.goodRows(),
+            new Parsed.BadRow(1, cause.get()));
+      }
+    }
+    return record;
+  }
+
+  @Override
+  public void close() {
+    writers.forEach(RecordWriter::close);
   }
 }

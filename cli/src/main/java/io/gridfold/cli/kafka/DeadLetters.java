@@ -71,6 +71,9 @@ final class DeadLetters {
             .put("cause", cause)
             .put("value", new String(record.value(), StandardCharsets.UTF_8))
             .put("value_base64", record.value());
+    if (record.key() != null) {
+      line.put("key_base64", record.key());
+    }
     waiting.writeBytes(JsonMapper.shared().writeValueAsBytes(line));
     waiting.write('\n');
   }

@@ -1,27 +1,32 @@
 package io.gridfold.cli.kafka;
 
-import io.gridfold.cli.data.Declaration;
 import io.gridfold.cli.data.Target;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * What a consumer group's offsets say: how much of a topic is in one dataset of one cluster. So the
- * default group is named after both, and every commit is marked with both and with the ids of the
- * topic and the dataset.
+ * What a consumer group's offsets say: how much of a topic is in one dataset, or a list of them, of
+ * one cluster. So the default group is named after both, and every commit is marked with both and
+ * with the ids of the topic and the dataset.
  */
 record Group(String name, String dataset, String cluster) {
   private static final String OWNER_START = "gridfold dataset ";
 
+  /** Stands in a list of ids for a dataset that has not been made yet. */
+  private static final String NO_ID = "-";
+
   private static final Pattern MARK =
       Pattern.compile(
           "(?:(?<start>start of )?topic (?<topic>\\S+)(?: owed from (?<owed>\\d{1,18}))? for )?"
-              + "(?:epoch (?<epoch>\\d{1,9}) and )?(?:id (?<id>\\d+) of |(?<missing>no id of ))?(?<owner>.*)",
+              + "(?:epoch (?<epoch>\\d{1,9}) and )?(?:id (?<id>[\\d,-]+) of |(?<missing>no id of ))?(?<owner>.*)",
           Pattern.DOTALL);
 
   static Group byDefault(String dataset, String cluster) {
@@ -33,7 +38,7 @@ record Group(String name, String dataset, String cluster) {
   }
 
   /** It has {@link Position#owedFrom} until the position has reached that. */
-  OffsetAndMetadata mark(Position position, Declaration target) {
+  OffsetAndMetadata mark(Position position, List<Target> targets) {
     String topic = (position.isStart() ? "start of topic " : "topic ") + position.topicId();
     LogOffset from = position.owedFrom();
     String epoch = from.epoch().map(number -> "epoch " + number + " and ").orElse("");
@@ -41,7 +46,9 @@ record Group(String name, String dataset, String cluster) {
         from.offset() > position.offset()
             ? " owed from " + from.offset() + " for " + epoch
             : " for ";
-    String id = target.exists() ? "id " + target.id() + " of " : "no id of ";
+    List<String> ids = targets.stream().map(Group::idOf).toList();
+    String id =
+        ids.stream().allMatch(NO_ID::equals) ? "no id of " : "id " + String.join(",", ids) + " of ";
     return new OffsetAndMetadata(position.offset(), position.epoch(), topic + owed + id + owner());
   }
 
@@ -69,7 +76,8 @@ record Group(String name, String dataset, String cluster) {
         owedFrom);
   }
 
-  void requireOwn(Collection<OffsetAndMetadata> committed, Target target) throws IOException {
+  void requireOwn(Collection<OffsetAndMetadata> committed, List<Target> targets)
+      throws IOException {
     for (OffsetAndMetadata offset : committed) {
       String found = parse(offset).group("owner");
       if (found.startsWith(OWNER_START) && !found.equals(owner())) {
@@ -78,14 +86,30 @@ record Group(String name, String dataset, String cluster) {
                     + " Give another --group, or leave it out")
                 .formatted(name, found, owner()));
       }
-      if (parse(offset).group("id") instanceof String id && !id.equals(target.declaration().id())) {
-        // Another member may have made the dataset just now.
-        target.refresh();
-        if (!id.equals(target.declaration().id())) {
+      if (parse(offset).group("id") instanceof String ids && !areOf(ids, targets)) {
+        // Another member may have made a dataset just now.
+        targets.forEach(Target::refresh);
+        if (!areOf(ids, targets)) {
           throw deleted();
         }
       }
     }
+  }
+
+  private static boolean areOf(String list, List<Target> targets) {
+    String[] ids = list.split(",", -1);
+    return ids.length == targets.size()
+        && IntStream.range(0, ids.length)
+            .allMatch(at -> ids[at].equals(NO_ID) || ids[at].equals(idOf(targets.get(at))));
+  }
+
+  private static String idOf(Target target) {
+    return Objects.requireNonNullElse(target.declaration().id(), NO_ID);
+  }
+
+  /** Begins the names of its files, which a long list would make too long. */
+  static String fileName(String datasets) {
+    return "gridfold-" + datasets.substring(0, Math.min(datasets.length(), 128));
   }
 
   /** The refusal of offsets that {@link #namesNoDataset name no dataset}. */
@@ -100,9 +124,10 @@ record Group(String name, String dataset, String cluster) {
 
   private IOException deleted() {
     return new IOException(
-        ("the offsets of group %s belong to a dataset %s that has been deleted, so a new one would"
+        ("the offsets of group %s belong to %s that has been deleted, so a new one would"
                 + " miss records. Declare any tags of the new one, and give another --group")
-            .formatted(name, dataset));
+            .formatted(
+                name, (dataset.contains(",") ? "one of the datasets " : "a dataset ") + dataset));
   }
 
   private static Matcher parse(OffsetAndMetadata committed) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -42,7 +43,7 @@ final class GroupOffsets {
   private final Brokers brokers;
   private final Group group;
   private final OffsetNotes notes;
-  private final Target target;
+  private final List<Target> targets;
   private final boolean adopts;
   private final Map<TopicPartition, Position> unnamed = new HashMap<>();
   private final Map<TopicPartition, Position> firstStarts = new HashMap<>();
@@ -56,9 +57,10 @@ final class GroupOffsets {
   private final Set<TopicPartition> committedSinceAsked = new HashSet<>();
 
   /** Unless it adopts them, it refuses offsets that name no dataset. */
-  GroupOffsets(Brokers brokers, Group group, OffsetNotes notes, Target target, boolean adopts) {
+  GroupOffsets(
+      Brokers brokers, Group group, OffsetNotes notes, List<Target> targets, boolean adopts) {
     this.adopts = adopts;
-    this.target = target;
+    this.targets = targets;
     this.brokers = brokers;
     this.group = group;
     this.notes = notes;
@@ -162,7 +164,7 @@ final class GroupOffsets {
   boolean commit(Consumer<?, ?> consumer, Map<TopicPartition, Position> positions) {
     var marked = new HashMap<TopicPartition, OffsetAndMetadata>();
     positions.forEach(
-        (partition, position) -> marked.put(partition, group.mark(position, target.declaration())));
+        (partition, position) -> marked.put(partition, group.mark(position, targets)));
     try {
       consumer.commitSync(marked, BROKER_TIMEOUT);
     } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
@@ -178,7 +180,7 @@ final class GroupOffsets {
     refreshes++;
     ids = answer.ids;
     Map<TopicPartition, OffsetAndMetadata> found = answer.found;
-    group.requireOwn(found.values(), target);
+    group.requireOwn(found.values(), targets);
     unnamed.clear();
     committed = new HashMap<>();
     found.forEach((partition, offset) -> {

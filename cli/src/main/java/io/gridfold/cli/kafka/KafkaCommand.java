@@ -6,7 +6,6 @@ import io.gridfold.cli.binary.ProtobufOptions;
 import io.gridfold.cli.data.ClusterOptions;
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.data.ReadOptions;
-import io.gridfold.cli.data.Target;
 import io.gridfold.cli.data.Uploader;
 import io.gridfold.input.text.BadInputException;
 import java.io.IOException;
@@ -20,7 +19,10 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The options of {@code ingest kafka}, turned into a {@link KafkaIngest}. */
 @Command(
@@ -41,7 +43,11 @@ final class KafkaCommand implements Callable<Integer> {
   /** A poll's records are also held as rows, as requests and, if they are bad, as dead letters. */
   private static final int POLLS_IN_HEAP = 32;
 
-  @Option(names = "--dataset", required = true, paramLabel = "NAME", description = "Where to load.")
+  @Option(
+      names = "--dataset",
+      required = true,
+      paramLabel = "NAME",
+      description = "Where to load: one dataset, or several, as in speed,soc.")
   private String dataset;
 
   @Option(names = "--topic", required = true, split = ",", description = "The topics to read.")
@@ -91,6 +97,12 @@ final class KafkaCommand implements Callable<Integer> {
       description = "avro or protobuf. Without it, each record is text in any form.")
   private @Nullable Encoding format;
 
+  @Option(
+      names = "--sensor-from-key",
+      description = "Take the sensor from the record's key, as UTF-8.")
+  private boolean sensorFromKey;
+
+  @Spec private CommandSpec spec;
   @Mixin private AvroOptions avro;
   @Mixin private ProtobufOptions protobuf;
   @Mixin private ReadOptions reading;
@@ -101,23 +113,26 @@ final class KafkaCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    reading.check("skip");
+    List<String> datasets = reading.check(dataset, "skip");
+    if (sensorFromKey && reading.namesSensor()) {
+      throw new ParameterException(
+          spec.commandLine(), "give --sensor or --sensor-from-key, not both");
+    }
     BinaryFormat ofAvro = avro.format(format == Encoding.AVRO, Progress::say);
     BinaryFormat ofProtobuf = protobuf.format(format == Encoding.PROTOBUF);
     var form =
-        new RecordForm(
-            dataset,
-            tags -> reading.toInputOptions(dataset, "skip", tags),
-            ofAvro != null ? ofAvro : ofProtobuf);
+        new RecordForm(datasets, reading, ofAvro != null ? ofAvro : ofProtobuf, sensorFromKey);
     Duration forever = ChronoUnit.FOREVER.getDuration();
     Properties properties = properties();
     var deadLetters =
         new DeadLetters(
             deadLetterFile == null
-                ? Path.of("gridfold-" + dataset + ".rejected.ndjson")
+                ? Path.of(Group.fileName(dataset) + ".rejected.ndjson")
                 : deadLetterFile);
     try (var uploader = Uploader.connect(cluster, Uploader.IN_FLIGHT, forever);
-        var writer = new RecordWriter(uploader.cluster(), dataset)) {
+        var store =
+            new BatchStore(
+                datasets.stream().map(uploader::target).toList(), form, uploader.cluster())) {
       var badRatio = new BadRecordRatio(keepGoing);
       String clusterId =
           uploader
@@ -126,18 +141,17 @@ final class KafkaCommand implements Callable<Integer> {
               .orElseThrow(() ->
                   new IOException(
                       "the replies lack the header Gridfold-Cluster. Any proxy must pass it"));
-      Target target = uploader.target(dataset);
       try {
-        form.check(target.declaration().tags());
+        form.check(store.targets());
       } catch (BadInputException e) {
         throw new IOException(ReadOptions.withFlags(e.reason()), e);
       }
-      var sink = new RecordSink(new BatchStore(target, form, writer), deadLetters, badRatio);
+      var sink = new RecordSink(store, deadLetters, badRatio);
       String name = properties.getProperty("group.id", Group.byDefault(dataset, clusterId).name());
       new KafkaIngest(
               properties,
               new Group(name.strip(), dataset, clusterId),
-              target,
+              store.targets(),
               adoptOffsets,
               sink,
               badRatio)

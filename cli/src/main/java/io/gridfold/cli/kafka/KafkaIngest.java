@@ -21,7 +21,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 final class KafkaIngest {
   private final Properties properties;
   private final Group group;
-  private final Target target;
+  private final List<Target> targets;
   private final boolean adoptsOffsets;
   private final RecordSink sink;
   private final BadRecordRatio badRatio;
@@ -32,12 +32,12 @@ final class KafkaIngest {
   KafkaIngest(
       Properties properties,
       Group group,
-      Target target,
+      List<Target> targets,
       boolean adoptsOffsets,
       RecordSink sink,
       BadRecordRatio badRatio) {
     this.adoptsOffsets = adoptsOffsets;
-    this.target = target;
+    this.targets = targets;
     this.properties = properties;
     this.group = group;
     this.sink = sink;
@@ -74,7 +74,7 @@ final class KafkaIngest {
         var routineCalls = new LeaderCalls(properties)) {
       Progress.say("consumer group: " + group.name());
       var notes = new OffsetNotes(notesFolder, group, brokers.clusterId(), topics);
-      var committed = new GroupOffsets(brokers, group, notes, target, adoptsOffsets);
+      var committed = new GroupOffsets(brokers, group, notes, targets, adoptsOffsets);
       var logs = new Logs(brokers, calls);
       committed.open(firstStart, logs);
       var compaction = new Compaction(logs, gaps);

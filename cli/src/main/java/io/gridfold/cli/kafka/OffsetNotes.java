@@ -147,6 +147,6 @@ final class OffsetNotes {
   private String name(String topic) {
     String key = String.join("\n", kafkaCluster, topic, group.name(), group.owner());
     String hash = UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).toString().substring(24);
-    return "gridfold-" + group.dataset() + "." + hash + ".offsets";
+    return Group.fileName(group.dataset()) + "." + hash + ".offsets";
   }
 }

@@ -5,15 +5,13 @@ import io.gridfold.input.Input;
 import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
-import io.gridfold.input.row.Quantity;
 import io.gridfold.input.text.BadInputException;
-import io.gridfold.reading.Rows;
-import io.gridfold.reading.RowsBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Reads one Kafka record's value: what a file may hold, one JSON object, or a binary record. One
  * thread uses it.
  */
-record RecordReader(String dataset, InputOptions options, @Nullable BinaryInput binary) {
+record RecordReader(InputOptions options, @Nullable BinaryInput binary) {
   /**
    * A fault that hides the rest of the record counts as one bad row. So does a record of nothing
    * but lines that are passed over, since a wrong option makes each reading look like that.
@@ -35,7 +33,7 @@ record RecordReader(String dataset, InputOptions options, @Nullable BinaryInput 
       }
     }
     Parsed parsed = readInAnyForm(value, nowMillis);
-    if (parsed.rows().size() > 0
+    if (parsed.goodRows() > 0
         || parsed.rejected() > 0
         || parsed.passedOver() == 0
         || parsed.hasColumns()) {
@@ -45,8 +43,12 @@ record RecordReader(String dataset, InputOptions options, @Nullable BinaryInput 
         "the record has no reading, only lines that --skip covers or that look like titles or comments");
   }
 
-  private static Parsed bad(String cause) {
-    return new Parsed(Rows.NONE, 1, List.of(new Parsed.BadRow(1, cause)), 0);
+  private Parsed bad(String cause) {
+    return bad(new Parsed.BadRow(1, cause));
+  }
+
+  private Parsed bad(Parsed.BadRow fault) {
+    return Parsed.bad(1 + options.further.size(), 1, fault);
   }
 
   private Parsed readInAnyForm(byte[] value, long nowMillis) {
@@ -72,17 +74,17 @@ record RecordReader(String dataset, InputOptions options, @Nullable BinaryInput 
       return parsed;
     }
     Parsed second = parse(other, value, nowMillis);
-    return second.rows().size() > parsed.rows().size() ? second : parsed;
+    return second.goodRows() > parsed.goodRows() ? second : parsed;
   }
 
   private Parsed parse(InputFormat format, byte[] value, long nowMillis) {
     try {
       return Input.parse(format, options, value, nowMillis);
     } catch (BadInputException e) {
-      var fault = List.of(new Parsed.BadRow(e.line(), e.reason()));
+      var fault = new Parsed.BadRow(e.line(), e.reason());
       // A fault with no line is about all rows, as a foreign coordinate system is.
       return e.line() == 0 || (format == InputFormat.GEOJSON && mayNameCrsLate(value))
-          ? new Parsed(Rows.NONE, 1, fault, 0)
+          ? bad(fault)
           : readAbove(fault, format, value, nowMillis);
     }
   }
@@ -94,29 +96,17 @@ record RecordReader(String dataset, InputOptions options, @Nullable BinaryInput 
     return features >= 0 && text.indexOf("\"crs\"", features) >= 0;
   }
 
-  private Parsed readAbove(
-      List<Parsed.BadRow> fault, InputFormat format, byte[] value, long nowMillis) {
-    var above = new RowsBuilder(0);
-    var quantity = new String[] {Quantity.UNNAMED};
+  private Parsed readAbove(Parsed.BadRow fault, InputFormat format, byte[] value, long nowMillis) {
+    var above = new ArrayList<>(List.of(bad(fault)));
     try {
       Input.stream(
-          format,
-          options,
-          new ByteArrayInputStream(value),
-          () -> nowMillis,
-          1,
-          batch -> {
-            quantity[0] = batch.quantity();
-            for (int row = 0; row < batch.rows().size(); row++) {
-              above.add(batch.rows(), row);
-            }
-          });
+          format, options, new ByteArrayInputStream(value), () -> nowMillis, 1, above::add);
     } catch (BadInputException sameFault) {
       // Each row was handed on as soon as it was read.
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Parsed(above.build(), 1, fault, 0, quantity[0], false);
+    return new Parsed(Parsed.join(above).shares(), 1, List.of(fault), 0, false);
   }
 
   /** If not, the record is one object printed over several lines, or that line is broken. */

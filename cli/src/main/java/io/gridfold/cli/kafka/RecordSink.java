@@ -3,6 +3,7 @@ package io.gridfold.cli.kafka;
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.cli.data.Uploader;
+import io.gridfold.cli.data.ValueCounts;
 import io.gridfold.input.row.Parsed;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,7 +21,11 @@ final class RecordSink {
   /** What a record weighs beside its value. */
   private static final int RECORD_BYTES = 64;
 
+  /** So many records with no value for a dataset are no chance. */
+  private static final int VALUELESS_RECORDS = 10_000;
+
   private final BatchStore store;
+  private final ValueCounts values;
   private final DeadLetters deadLetters;
   private final BadRecordRatio badRatio;
   private final List<ConsumerRecord<byte[], byte[]>> unread = new ArrayList<>();
@@ -31,12 +36,14 @@ final class RecordSink {
   private long expired;
   private long passedOver;
   private long records;
+  private long goodRecords;
   private long badRecords;
   private long recordsAtReport;
   private long badRecordsAtReport;
 
   RecordSink(BatchStore store, DeadLetters deadLetters, BadRecordRatio badRatio) {
     this.store = store;
+    values = new ValueCounts(store.form().datasets());
     this.deadLetters = deadLetters;
     this.badRatio = badRatio;
   }
@@ -45,7 +52,10 @@ final class RecordSink {
   void add(ConsumerRecords<byte[], byte[]> polled) {
     for (ConsumerRecord<byte[], byte[]> record : polled) {
       records++;
-      batchBytes += RECORD_BYTES + Math.max(0, record.serializedValueSize());
+      batchBytes +=
+          RECORD_BYTES
+              + Math.max(0, record.serializedValueSize())
+              + Math.max(0, record.serializedKeySize());
       if (record.value() != null) {
         unread.add(record);
       }
@@ -67,16 +77,23 @@ final class RecordSink {
     if (unread.isEmpty()) {
       return;
     }
-    BatchStore.Stored batch = store.store(unread.stream().map(ConsumerRecord::value).toList());
-    RecordWriter.Outcome outcome = batch.outcome();
-    stored += outcome.stored();
-    expired += outcome.expired();
-    for (int at = 0, row = 0; at < unread.size(); at++) {
+    BatchStore.Stored batch = store.store(unread);
+    List<RecordWriter.Outcome> outcomes = batch.outcomes();
+    long storedNow = outcomes.stream().mapToLong(RecordWriter.Outcome::stored).sum();
+    stored += storedNow;
+    expired += outcomes.stream().mapToLong(RecordWriter.Outcome::expired).sum();
+    int[] rows = new int[outcomes.size()];
+    for (int at = 0; at < unread.size(); at++) {
       Parsed parsed = batch.records().get(at);
-      int rows = parsed.rows().size();
+      var refusals = new ArrayList<String>(0);
+      for (int share = 0; share < rows.length; share++) {
+        int from = rows[share];
+        rows[share] += parsed.shares().get(share).rows().size();
+        refusals.addAll(outcomes.get(share).refusals(from, rows[share]));
+      }
       passedOver += parsed.passedOver();
-      count(unread.get(at), parsed, outcome.refusals(row, row + rows), outcome.stored() == 0);
-      row += rows;
+      countValues(parsed);
+      count(unread.get(at), parsed, refusals, storedNow == 0);
     }
     unread.clear();
   }
@@ -112,12 +129,19 @@ final class RecordSink {
     System.out.println("Ingested " + counts() + ".");
   }
 
+  private void countValues(Parsed record) {
+    values.add(record);
+    if (record.goodRows() > 0 && ++goodRecords == VALUELESS_RECORDS && !values.fault().isEmpty()) {
+      Progress.say("warning: in " + Progress.count(goodRecords, "record") + ", " + values.fault());
+    }
+  }
+
   private void count(
       ConsumerRecord<byte[], byte[]> record,
       Parsed parsed,
       List<String> refusals,
       boolean allExpired) {
-    long goodRows = (long) parsed.rows().size() - refusals.size();
+    long goodRows = parsed.readings() - refusals.size();
     long badRows = parsed.rejected() + refusals.size();
     boolean mostlyBad = badRows > goodRows;
     if (!mostlyBad && goodRows > 0) {
@@ -155,6 +179,7 @@ final class RecordSink {
         + "; "
         + Progress.count(badRecords, "bad record")
         + Uploader.expiredNote(expired)
+        + values.note()
         + (passedOver == 0 ? "" : "; " + ReadOptions.passedOver(passedOver));
   }
 }

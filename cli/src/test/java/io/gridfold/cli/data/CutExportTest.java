@@ -103,7 +103,7 @@ class CutExportTest {
     var settings = new ImportReader.Settings(null, InputOptions.DEFAULTS, false, false, false);
     List<Rows> batches = new ArrayList<>();
     try (var in = new Sources(List.of(file)).open(file)) {
-      ImportReader.ofFile(in, settings).read(_ -> {}, batches::add);
+      ImportReader.ofFile(in, settings).read(_ -> {}, batch -> batches.add(batch.rows()));
     }
     return Rows.join(batches).size();
   }
@@ -315,7 +315,7 @@ class CutExportTest {
       (piped
               ? ImportReader.ofPipe(new Pipe(in, _ -> false), settings)
               : ImportReader.ofFile(in, settings))
-          .read(_ -> {}, batches::add);
+          .read(_ -> {}, batch -> batches.add(batch.rows()));
     } finally {
       Rows all = Rows.join(batches);
       for (int row = 0; row < all.size(); row++) {

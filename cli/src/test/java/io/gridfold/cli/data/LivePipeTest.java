@@ -69,7 +69,8 @@ class LivePipeTest {
             ImportReader.ofPipe(pipe, new ImportReader.Settings(null, options, false, false, false))
                 .read(
                     _ -> {},
-                    rows -> {
+                    batch -> {
+                      var rows = batch.rows();
                       for (int row = 0; row < rows.size(); row++) {
                         values.add(rows.valueE6()[row]);
                       }

@@ -143,7 +143,7 @@ class TaggedExportTest {
     var in = new BufferedInputStream(new ByteArrayInputStream(text.getBytes(UTF_8)));
     List<Rows> batches = new ArrayList<>();
     ImportReader.ofFile(in, new ImportReader.Settings(null, options, false, partial, false))
-        .read(_ -> {}, batches::add);
+        .read(_ -> {}, batch -> batches.add(batch.rows()));
     return Rows.join(batches).size();
   }
 }

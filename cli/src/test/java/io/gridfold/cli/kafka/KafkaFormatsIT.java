@@ -12,15 +12,26 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.binary.Records;
 import io.gridfold.cli.binary.RegistryStub;
+import io.gridfold.cli.data.FleetFeedsIT;
+import io.gridfold.cli.data.Samples;
+import io.gridfold.cli.data.Trucks;
+import io.gridfold.cli.fixture.Gate;
 import io.gridfold.cli.fixture.Gridfold;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Avro and Protobuf that other libraries wrote, through a real broker. */
+/**
+ * Avro and Protobuf that other libraries wrote, keys, and reports with several values, through a
+ * real broker.
+ */
 class KafkaFormatsIT extends KafkaFixture {
   private static final byte[] AVRO =
       hex("0000000007026180b0dcd2f1667b145242e17a5641020000000000c04740");
@@ -111,6 +122,104 @@ class KafkaFormatsIT extends KafkaFixture {
         List.of(
             "b,2026-01-05T08:00:00.000Z,51.48,0,3", "b,2026-01-05T08:00:00.000Z,52.52,13.405,0"),
         readings("proto"));
+  }
+
+  @Test
+  void theSensorMayBeTheKeyInAnyFormat() throws Exception {
+    createTopic("keyed");
+    var bytes = new ByteArraySerializer();
+    try (var producer =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", broker.address()), bytes, bytes)) {
+      byte[] json =
+          "{\"sensor\":\"x\",\"ts\":1767600000000,\"lat\":1,\"lon\":2,\"speed\":3}".getBytes(UTF_8);
+      byte[] csv = "ts,lat,lon,speed\n1767600000000,1,2,4\n".getBytes(UTF_8);
+      producer.send(new ProducerRecord<>("keyed", "j\u00e9".getBytes(UTF_8), json)).get();
+      producer.send(new ProducerRecord<>("keyed", "c".getBytes(UTF_8), csv)).get();
+      producer.send(new ProducerRecord<>("keyed", "p".getBytes(UTF_8), PROTOBUF)).get();
+      for (byte[] key : new byte[][] {null, hex("ff"), hex("0000000001")}) {
+        producer.send(new ProducerRecord<>("keyed", key, json)).get();
+      }
+    }
+    String said =
+        toEnd(live, "keyed", "--sensor-from-key", "--time=ts", "--value=speed").succeeded();
+    assertTrue(said.contains("2 readings from 6 records; 4 bad"), said);
+    assertTrue(Files.readString(deadLetters("keyed")).contains("\"key_base64\":\"/w==\""));
+    toEnd(
+            live,
+            "keyed",
+            "--sensor-from-key",
+            "--time=ts",
+            "--value=speed",
+            "--group=again",
+            "--keep-going",
+            "--format=protobuf",
+            "--message=fleet.Car",
+            "--descriptor=" + Records.file("fleet.desc"))
+        .succeeded();
+    assertEquals(
+        List.of(
+            "c,2026-01-05T08:00:00.000Z,1,2,4",
+            "j\u00e9,2026-01-05T08:00:00.000Z,1,2,3",
+            "p,2026-01-05T08:00:00.000Z,52.52,13.405,0"),
+        readings("keyed"));
+  }
+
+  @Test
+  void aGroupBelongsToItsWholeListOfDatasets() throws Exception {
+    createTopic("reports");
+    send("reports", FleetFeedsIT.REPORTS.lines().map(line -> line.getBytes(UTF_8)).toList());
+    String said =
+        Gridfold.run(ofList("reports", "speed,soc,temp", "--group=fleet"), "").succeeded();
+    assertTrue(
+        said.contains("5 readings from 3 records; 0 bad records; 1 row had no value for speed"),
+        said);
+    assertEquals(3, committed("fleet"));
+    assertEquals(95, live.totals(0, "soc").get("sum").asInt());
+    assertEquals(List.of("a,2026-01-05T08:00:00.000Z,52.5,13.4,21.5"), readings("temp"));
+    Gridfold.run(ofList("reports", "speed,soc,temp", "--group=fleet"), "").succeeded();
+    assertFails(
+        "Give another --group", Gridfold.run(ofList("reports", "speed,soc", "--group=fleet"), ""));
+    new Trucks(live).delete("temp");
+    assertFails(
+        "has been deleted", Gridfold.run(ofList("reports", "speed,soc,temp", "--group=fleet"), ""));
+  }
+
+  @Test
+  void aDatasetThatGetsNoValueIsWarnedOfAndMayBeMadeLater() throws Exception {
+    createTopic("sparse");
+    send("sparse", 0, 10_000);
+    ProcessBuilder ingest = ofList("sparse", "often,seldom", "--value=value,rare");
+    Gridfold.Result first = Gridfold.run(ingest, "");
+    first.succeeded();
+    assertTrue(first.err().contains("no row had a value for seldom"), first.err());
+    send("sparse", List.of(Samples.json(1).replace("}", ",\"rare\":7}").getBytes(UTF_8)));
+    Gridfold.run(ingest, "").succeeded();
+    Samples.assertHolds(10_000, live, 0, "often");
+    assertEquals(1, readings("seldom").size());
+    assertEquals(10_001, committed(group("often,seldom")));
+  }
+
+  @Test
+  void nothingIsCommittedUntilEveryShareIsStored() throws Exception {
+    createTopic("half");
+    send("half", List.of(FleetFeedsIT.REPORTS.getBytes(UTF_8)));
+    var trucks = new Trucks(live);
+    trucks.declare("second", Trucks.TAGS);
+    try (var gate = Gate.before("POST", live.url(0), () -> trucks.delete("second"))) {
+      ProcessBuilder ingest = ofList("half", "first,second", "--value=speed,soc");
+      ingest.command().replaceAll(word -> word.startsWith("--url=") ? "--url=" + gate.url() : word);
+      assertFails("was deleted", Gridfold.run(ingest, ""));
+    }
+    assertEquals(0, committed(group("first,second")));
+  }
+
+  private ProcessBuilder ofList(String topic, String datasets, String option) {
+    ProcessBuilder ingest = ingest(live, topic, "--exit-at-end", option);
+    ingest
+        .command()
+        .replaceAll(word -> word.startsWith("--dataset=") ? "--dataset=" + datasets : word);
+    return ingest;
   }
 
   private Path deadLetters(String name) {

@@ -49,7 +49,7 @@ class KafkaLeadersIT extends KafkaFixture {
       var notes = new OffsetNotes(dir, group, brokers.clusterId(), topics);
       var committed =
           new GroupOffsets(
-              brokers, group, notes, new Target("any", () -> Declaration.MISSING), false);
+              brokers, group, notes, List.of(new Target("any", () -> Declaration.MISSING)), false);
       var logs = new Logs(brokers, calls);
       committed.open(new FirstStart("earliest"), logs);
       var gaps = new Gaps();

@@ -25,7 +25,7 @@ class RecordReaderTest {
   }
 
   private static Parsed read(String value) {
-    return new RecordReader("speed", InputOptions.of(Map.of("on_error", "skip")), null)
+    return new RecordReader(InputOptions.of(Map.of("on_error", "skip")), null)
         .read(value.getBytes(UTF_8), NOW_MILLIS);
   }
 }

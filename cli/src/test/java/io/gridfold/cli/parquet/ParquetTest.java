@@ -14,6 +14,7 @@ import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ParquetFileReader;
 import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.row.Missing;
 import io.gridfold.input.row.Parsed;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.StoredReadings;
@@ -267,7 +268,7 @@ class ParquetTest {
   void nullAndNanAreBadRows() throws IOException {
     read(sample("types"), "value=holes on_error=skip");
     assertEquals(List.of(), readings);
-    assertEquals(new Parsed.BadRow(1, "value is null"), badRows.getFirst());
+    assertEquals(new Parsed.BadRow(1, "value is null" + Missing.ADVICE), badRows.getFirst());
     assertEquals(2, badRows.getLast().line());
     assertTrue(badRows.getLast().message().contains("NaN"), badRows::toString);
   }

@@ -8,6 +8,7 @@ import io.gridfold.reading.RowHash;
 import io.gridfold.reading.Rows;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public final class KeptRequest {
   private long earliestCut = Long.MAX_VALUE;
 
   private long doubtedDigest;
-  private @Nullable Rows storing;
+  private @Nullable List<Rows> storing;
 
   KeptRequest(Exchange exchange) {
     this.exchange = exchange;
@@ -96,16 +97,22 @@ public final class KeptRequest {
     return endpoint != null && (body == null ? 0 : body.length()) == exchange.bodyBytes();
   }
 
-  public void onStoring(Rows rows) {
+  public void onStoring(List<Rows> rows) {
     storing = rows;
   }
 
-  public boolean mayHaveStoredOtherThan(Rows rows) {
+  public boolean mayHaveStoredOtherThan(List<Rows> rows) {
     return isInDoubt() && digest(rows) != doubtedDigest;
   }
 
-  private static long digest(Rows rows) {
-    return IntStream.range(0, rows.size()).mapToLong(row -> RowHash.of(rows, row)).sum();
+  private static long digest(List<Rows> shares) {
+    long digest = 0;
+    for (Rows rows : shares) {
+      digest =
+          31 * digest
+              + IntStream.range(0, rows.size()).mapToLong(row -> RowHash.of(rows, row)).sum();
+    }
+    return digest;
   }
 
   private boolean isInDoubt() {
@@ -118,10 +125,17 @@ public final class KeptRequest {
     return isInDoubt() && error.code.status < 500 ? HttpError.of(new Refusal.TagsChanged()) : error;
   }
 
-  public Service.Written settle(Service.Written last) {
-    long earliest = Math.min(earliestCut, last.earliestCut());
+  /** The last try's writes, with the cuts at which an earlier one may have stored their rows. */
+  public List<Service.Written> settle(List<Service.Written> last) {
+    if (!isInDoubt()) {
+      return last;
+    }
+    long earlier = earliestCut;
     earliestCut = Long.MAX_VALUE;
-    return new Service.Written(last.cut(), earliest, last.expired());
+    return last.stream()
+        .map(one ->
+            new Service.Written(one.cut(), Math.min(earlier, one.earliestCut()), one.expired()))
+        .toList();
   }
 
   void serveAnew() {

@@ -2,11 +2,14 @@ package io.gridfold.http.exchange;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
+import io.gridfold.input.row.Destination;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.WhereText;
 import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Where;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -34,6 +37,22 @@ public final class KnownTags {
     return known;
   }
 
+  /** Those of the datasets of a write, which rests on them all. */
+  public static List<Destination> ofWrite(
+      Exchange exchange, Service service, List<String> datasets, boolean ofLines) {
+    var all = new ArrayList<KnownTags>(datasets.size());
+    var destinations = new ArrayList<Destination>(datasets.size());
+    for (String dataset : datasets) {
+      var known = new KnownTags(service, dataset);
+      all.add(known);
+      destinations.add(
+          new Destination(dataset, known.use(), ofLines ? known.useMeasurements() : null));
+    }
+    exchange.confirmRefusalWith(
+        () -> service.datasets().thenRun(() -> all.forEach(KnownTags::requireUnchanged)));
+    return destinations;
+  }
+
   /** From the first call on, the request rests on them. */
   public Tags use() {
     Tags tags = used;
@@ -45,7 +64,7 @@ public final class KnownTags {
   }
 
   /** The dataset's measurements, or null if it is missing. The request then rests on them too. */
-  public @Nullable Measurements useMeasurements() {
+  private @Nullable Measurements useMeasurements() {
     Measurements known = service.measurements(dataset);
     measurementsHaveChanged = () -> !Objects.equals(known, service.measurements(dataset));
     return known;

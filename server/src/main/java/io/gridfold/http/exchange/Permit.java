@@ -13,9 +13,11 @@ import io.gridfold.http.text.Area;
 import io.gridfold.http.text.HttpError;
 import io.gridfold.http.text.Parameters;
 import io.gridfold.http.text.Place;
+import io.gridfold.input.row.Destination;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Totals;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -40,6 +42,10 @@ public final class Permit {
   private final Exchange exchange;
   private @Nullable Route route;
   private Account account;
+
+  /** A write may name several. It is accounted to the first. */
+  private List<String> datasets = List.of();
+
   private @Nullable String dataset;
   private @Nullable Place place;
   private long parts;
@@ -66,7 +72,8 @@ public final class Permit {
    */
   boolean admit(Parameters parameters) {
     if (route != null && route.dataset() != null) {
-      dataset = route.dataset().apply(parameters);
+      datasets = List.of(route.dataset().apply(parameters).split(",", Destination.MOST + 1));
+      dataset = datasets.getFirst();
     }
     try {
       charge();
@@ -94,8 +101,12 @@ public final class Permit {
     return account.grant().isNarrowed();
   }
 
-  public void claim(Rows rows) {
-    claim(area -> area.holds(rows), Math.min(1, rows.size()));
+  public void claim(List<Rows> shares) {
+    int most = 0;
+    for (Rows rows : shares) {
+      most = Math.max(most, rows.size());
+    }
+    claim(area -> shares.stream().allMatch(area::holds), Math.min(1, most));
   }
 
   /** Throws unless all that the request has claimed is allowed by the tokens that count now. */
@@ -117,8 +128,10 @@ public final class Permit {
     if (grant.isNarrowed() && !asked.takesNarrowed()) {
       throw HttpError.forbidden("this needs a token that is not narrowed to datasets or an area");
     }
-    if (dataset != null && !grant.covers(dataset)) {
-      throw HttpError.forbidden("this token may not use a dataset named " + quote(dataset));
+    for (String name : datasets) {
+      if (!grant.covers(name)) {
+        throw HttpError.forbidden("this token may not use a dataset named " + quote(name));
+      }
     }
     if (place != null && grant.area() instanceof Area area && !place.isInside(area)) {
       throw HttpError.forbidden(
@@ -204,7 +217,7 @@ public final class Permit {
       throw new IllegalStateException(route.path() + " did not claim its place");
     }
     if (!exchange.isProbe()) {
-      record(null, parts > 0);
+      record(null, parts > 0 && datasets.size() <= 1);
     }
   }
 

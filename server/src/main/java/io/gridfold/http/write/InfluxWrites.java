@@ -10,7 +10,6 @@ import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
 import io.gridfold.input.text.BadInputException;
-import io.gridfold.reading.Rows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -29,6 +28,7 @@ public final class InfluxWrites {
           "early_times",
           "hemispheres",
           "constant",
+          "missing",
           InputOptions.ANY_TAG,
           "unknown",
           "on_error");
@@ -58,18 +58,15 @@ public final class InfluxWrites {
   /** The Content-Type is not looked at, since the clients send several. */
   public static WriteRequest request(
       Exchange exchange, Service service, Parameters parameters, String datasetParameter) {
-    String dataset =
-        new Parameters(dataset(parameters, datasetParameter), parameters.values()).dataset();
+    List<String> datasets = WriteRequest.datasetsIn(dataset(parameters, datasetParameter));
     var options = new HashMap<>(parameters.values());
     options.keySet().removeIf(name -> !READ.contains(InputOptions.listedAs(name)));
     options.remove("precision", "");
     // These clients never mend a refused batch, so one bad line must not cost the others.
     options.putIfAbsent("on_error", "skip");
-    var known = KnownTags.of(exchange, service, dataset);
     return new WriteRequest(
-        dataset,
         InputFormat.LINE,
-        InputOptions.ofRequest(options, known.use()).forDataset(dataset, known.useMeasurements()),
+        KnownOptions.of(options, KnownTags.ofWrite(exchange, service, datasets, true)),
         InfluxWrites::reply);
   }
 
@@ -78,8 +75,8 @@ public final class InfluxWrites {
    * batch again for ever, ahead of all later ones.
    */
   static Parsed insideArea(Exchange exchange, WriteRequest write, Parsed parsed) {
-    Rows rows = parsed.rows();
-    if (!(exchange.permit.account().grant().area() instanceof Area area) || area.holds(rows)) {
+    if (!(exchange.permit.account().grant().area() instanceof Area area)
+        || parsed.allRows().stream().allMatch(area::holds)) {
       return parsed;
     }
     String cause =
@@ -87,11 +84,16 @@ public final class InfluxWrites {
     if (!write.options().skipsBadRows()) {
       throw HttpError.badRequest(cause);
     }
-    return parsed.rejectingAllBut(row -> area.holds(rows, row), cause);
+    return parsed.rejectingAllBut(area::holds, cause);
   }
 
-  private static void reply(Exchange exchange, Parsed parsed, Service.Written written) {
-    if (parsed.rejected() > 0 && parsed.rows().size() == 0) {
+  private static void reply(Exchange exchange, Parsed parsed, List<Service.Written> shares) {
+    var written =
+        new Service.Written(
+            shares.stream().mapToLong(Service.Written::cut).max().orElseThrow(),
+            shares.stream().mapToLong(Service.Written::earliestCut).min().orElseThrow(),
+            shares.stream().mapToInt(Service.Written::expired).sum());
+    if (parsed.rejected() > 0 && parsed.readings() == 0) {
       throw firstFault(parsed);
     }
     exchange.replyHeaders.set("Gridfold-Cut", written.cut());
@@ -108,7 +110,7 @@ public final class InfluxWrites {
                   ? ", points beyond retention policy dropped=" + written.expired()
                   : "")
               + "; the other "
-              + (parsed.rows().size() - written.expired())
+              + (parsed.readings() - written.expired())
               + " are stored; "
               + firstFault(parsed).getMessage());
     }
@@ -118,7 +120,7 @@ public final class InfluxWrites {
           "partial write: points beyond retention policy dropped="
               + written.expired()
               + "; the other "
-              + (parsed.rows().size() - written.expired())
+              + (parsed.readings() - written.expired())
               + " are stored");
     }
     exchange.replyNoContent();

@@ -6,11 +6,13 @@ import io.gridfold.http.exchange.Exchange;
 import io.gridfold.http.text.HttpError;
 import io.gridfold.http.text.InfluxDialect;
 import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
 import io.gridfold.input.row.Quantity;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.reading.Measurements;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -23,25 +25,57 @@ import java.util.function.Consumer;
 record MeasurementCheck(Service service) {
   /** What to answer for a fault that ended the parsing. Any thread may ask. */
   RuntimeException refusal(Exchange exchange, WriteRequest write, BadInputException fault) {
-    Measurements known = write.options().measurements;
-    boolean mayBeItsFeed =
-        known == null ? InfluxDialect.isTargetOf(exchange.request) : !known.areDeclared();
-    return mayBeItsFeed && Measurements.isFault(fault.reason())
-        ? putOff(write, fault.reason())
-        : fault;
+    for (InputOptions own : write.options().all()) {
+      Measurements known = own.measurements;
+      boolean mayBeItsFeed =
+          known == null ? InfluxDialect.isTargetOf(exchange.request) : !known.areDeclared();
+      if (mayBeItsFeed && Measurements.isFault(fault.reason(), own.dataset)) {
+        return putOff(own.dataset, fault.reason());
+      }
+    }
+    return fault;
   }
 
   /**
-   * Goes on with the {@linkplain Measurements#text text} that the dataset must have when the rows
-   * are stored, which is empty unless they come from lines.
+   * Goes on with the {@linkplain Measurements#text text} that each dataset must have when its rows
+   * are stored, which is empty unless they come from lines. No share is stored before all have
+   * passed.
    */
-  void ifTaken(Exchange exchange, WriteRequest write, Parsed parsed, Consumer<String> store) {
+  void ifTaken(Exchange exchange, WriteRequest write, Parsed parsed, Consumer<List<String>> store) {
+    ifRestTaken(exchange, write, parsed, new ArrayList<>(), store);
+  }
+
+  private void ifRestTaken(
+      Exchange exchange,
+      WriteRequest write,
+      Parsed parsed,
+      List<String> texts,
+      Consumer<List<String>> store) {
+    if (texts.size() == parsed.shares().size()) {
+      store.accept(texts);
+      return;
+    }
+    ifShareTaken(
+        exchange,
+        write,
+        parsed,
+        texts.size(),
+        text -> {
+          texts.add(text);
+          ifRestTaken(exchange, write, parsed, texts, store);
+        });
+  }
+
+  private void ifShareTaken(
+      Exchange exchange, WriteRequest write, Parsed parsed, int at, Consumer<String> store) {
+    InputOptions own = write.options().all().get(at);
+    Parsed.Share share = parsed.shares().get(at);
     List<String> names =
         Quantity.names(
             write.format() == InputFormat.LINE
-                ? parsed.quantity()
+                ? share.quantity()
                 : Quantity.in(exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, "")));
-    Measurements known = write.options().measurements;
+    Measurements known = own.measurements;
     if (known == null && names.isEmpty()) {
       store.accept("");
       return;
@@ -49,47 +83,46 @@ record MeasurementCheck(Service service) {
     Measurements meant = known != null ? known : Measurements.declaring(names.subList(0, 1));
     for (String name : names) {
       if (!meant.take(name)) {
-        throw refusal(exchange, write, new BadInputException(meant.fault(write.dataset(), name)));
+        throw refusal(exchange, write, new BadInputException(meant.fault(own.dataset, name)));
       }
     }
     Runnable goOn = () -> store.accept(meant.text());
-    if (parsed.rows().size() > 0) {
+    if (share.rows().size() > 0) {
       goOn.run();
     } else if (known == null) {
       // So the Kafka ingest asks whether the dataset takes a record.
       exchange.await(
-          AdminCutHeader.changesFor(exchange, service)
-              .createForLines(write.dataset(), meant.text()),
+          AdminCutHeader.changesFor(exchange, service).createForLines(own.dataset, meant.text()),
           _ -> goOn.run());
     } else {
-      unlessItAwaitsItsFeed(exchange, write, parsed, goOn);
+      unlessItAwaitsItsFeed(exchange, own.dataset, parsed, goOn);
     }
   }
 
   /** The write that made the dataset may have been a stray one, and have failed. */
   private void unlessItAwaitsItsFeed(
-      Exchange exchange, WriteRequest write, Parsed parsed, Runnable goOn) {
+      Exchange exchange, String dataset, Parsed parsed, Runnable goOn) {
     Optional<String> fault =
         parsed.errors().stream()
             .map(Parsed.BadRow::message)
-            .filter(Measurements::isFault)
+            .filter(message -> Measurements.isFault(message, dataset))
             .findFirst();
     if (fault.isEmpty() || !InfluxDialect.isTargetOf(exchange.request)) {
       goOn.run();
       return;
     }
     exchange.await(
-        service.datasets().thenCompose(_ -> service.wasWritten(write.dataset())),
+        service.datasets().thenCompose(_ -> service.wasWritten(dataset)),
         written -> {
           if (!written) {
-            throw putOff(write, fault.get());
+            throw putOff(dataset, fault.get());
           }
           goOn.run();
         });
   }
 
-  private HttpError putOff(WriteRequest write, String fault) {
-    service.noteUndeclaredLines(write.dataset());
+  private HttpError putOff(String dataset, String fault) {
+    service.noteUndeclaredLines(dataset);
     return new HttpError(HttpError.Code.UNAVAILABLE, fault);
   }
 }

@@ -35,7 +35,11 @@ final class WriteTargets {
       store.run();
       return;
     }
-    String dataset = write.dataset();
+    if (!write.options().further.isEmpty()) {
+      throw HttpError.badRequest(
+          "a Content-Type that names a dataset's id or tags is for one dataset");
+    }
+    String dataset = write.options().dataset;
     long named = AdminCutHeader.namedBy(exchange);
     boolean reached = named <= service.adminCut();
     long commandCut = service.commandCut();

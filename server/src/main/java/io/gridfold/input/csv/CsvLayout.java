@@ -3,12 +3,16 @@ package io.gridfold.input.csv;
 import io.gridfold.input.export.CsvExport;
 import io.gridfold.input.row.ColumnNames;
 import io.gridfold.input.row.Field;
+import io.gridfold.input.row.FurtherDrafts;
 import io.gridfold.input.row.Hemispheres;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.text.PointText;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each column of a CSV input holds.
@@ -21,6 +25,7 @@ import java.util.List;
  * @param padded whether the header has blanks around its names, so that those in rows are layout
  *     too
  * @param noHemispheres the unread columns whose letters mean something else
+ * @param further what they hold for each dataset after the first of a list
  */
 public record CsvLayout(
     char separator,
@@ -30,7 +35,8 @@ public record CsvLayout(
     int missing,
     int repeated,
     boolean padded,
-    BitSet noHemispheres) {
+    BitSet noHemispheres,
+    List<CsvLayout> further) {
   /** An export's. Working it out would be a third of the cost of a request with one row. */
   static final CsvLayout USUAL =
       of(',', CsvLines.split(CsvExport.HEADER, ','), InputOptions.DEFAULTS);
@@ -73,15 +79,55 @@ public record CsvLayout(
       }
     }
     int missing = options.missingBeside(found);
+    repeated &= ~unused;
+    BitSet noHemispheres = noHemispheres(names, fields, columns);
+    var further = new ArrayList<CsvLayout>(0);
+    for (InputOptions own : options.further) {
+      CsvLayout layout = of(separator, names, own);
+      further.add(layout);
+      missing |= layout.missing;
+      repeated |= layout.repeated;
+      padded |= layout.padded;
+      IntStream.range(0, fields.length)
+          .filter(at -> layout.fields[at] != 0)
+          .forEach(noHemispheres::set);
+    }
     return new CsvLayout(
-        separator,
-        fields,
-        columns,
-        named,
-        missing,
-        repeated & ~unused,
-        padded,
-        noHemispheres(names, fields, columns));
+        separator, fields, columns, named, missing, repeated, padded, noHemispheres, further);
+  }
+
+  /** Why the options that it was made with cannot read rows by it, if so. */
+  public @Nullable String fault(InputOptions options) {
+    int lacked = options.missingBeside(held());
+    if (lacked != 0) {
+      return options.names.missing(Field.first(lacked), "column");
+    }
+    for (int at = 0; at < further.size(); at++) {
+      if (further.get(at).fault(options.further.get(at)) instanceof String fault) {
+        return fault;
+      }
+    }
+    if (repeated != 0) {
+      return options.names.repeated(Field.first(repeated), "column");
+    }
+    boolean twoValues = options.constantE6 != null && column(Field.VALUE) >= 0;
+    return twoValues ? InputOptions.CONSTANT_AND_VALUE : null;
+  }
+
+  /** Gives a column's cell to each further dataset that reads it. */
+  public void readFurther(int column, FurtherDrafts drafts, FurtherDrafts.Cell cell) {
+    for (int at = 0; at < further.size() && column < fields.length; at++) {
+      var _ = drafts.read(at, further.get(at).fields[column], cell);
+    }
+  }
+
+  /** The mask of the fields that a column holds for any dataset. */
+  public int fieldsOfAny(int column) {
+    int mask = fields[column];
+    for (CsvLayout layout : further) {
+      mask |= layout.fields[column];
+    }
+    return mask;
   }
 
   private static BitSet noHemispheres(List<String> names, int[] fields, int[] columns) {
@@ -146,12 +192,18 @@ public record CsvLayout(
     return separator == other.separator
         && Arrays.equals(fields, other.fields)
         && repeated == other.repeated
-        && padded == other.padded;
+        && padded == other.padded
+        && IntStream.range(0, further.size())
+            .allMatch(at -> further.get(at).readsLike(other.further.get(at)));
   }
 
   boolean movesAFieldOf(CsvLayout other) {
     return Field.ALL.stream()
-        .anyMatch(field ->
-            column(field) >= 0 && other.column(field) >= 0 && column(field) != other.column(field));
+            .anyMatch(field ->
+                column(field) >= 0
+                    && other.column(field) >= 0
+                    && column(field) != other.column(field))
+        || IntStream.range(0, further.size())
+            .anyMatch(at -> further.get(at).movesAFieldOf(other.further.get(at)));
   }
 }

@@ -134,6 +134,10 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     if (cells == 1) {
       firstChar = quoted || from == until ? '"' : text[from];
     }
+    if (!draft.further.isEmpty()) {
+      layout.readFurther(
+          cells - 1, draft.further, (own, field) -> own.set(field, text, from, until));
+    }
     if (fields == 0 && !layout.noHemispheres().get(cells - 1)) {
       draft.passUnread(text, from, until);
     }
@@ -164,12 +168,13 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   /** Ends the record that FastCSV has just given. */
   void endRow() {
     String fault = width.fault(cells, filledCells);
-    if (fault == null) {
+    boolean valueless = fault == null && draft.lacksValues();
+    if (fault == null && !valueless) {
       draft.complete(heldFields);
       // A line of fillers or units has other faults, which say more.
       fault = draft.isFaulty() && !draft.isKeptWithBadTags() ? null : sensor.fault(hasBareCell);
     }
-    boolean good = fault == null && (!draft.isFaulty() || draft.isKeptWithBadTags());
+    boolean good = valueless || (fault == null && (!draft.isFaulty() || draft.isKeptWithBadTags()));
     boolean exported = good && isQuotedAsExport();
     if (!options.trustsQuotes && !exported && wideLines.mayBeRows(cells)) {
       comments.reject();

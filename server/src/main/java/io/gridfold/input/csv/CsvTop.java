@@ -331,14 +331,7 @@ final class CsvTop {
           + " columns, which is the limit. "
           + InputLimits.LOST_LINE_ENDS;
     }
-    if (candidate.missing() != 0) {
-      return options.names.missing(Field.first(candidate.missing()), "column");
-    }
-    if (candidate.repeated() != 0) {
-      return options.names.repeated(Field.first(candidate.repeated()), "column");
-    }
-    boolean twoValues = options.constantE6 != null && candidate.column(Field.VALUE) >= 0;
-    return twoValues ? InputOptions.CONSTANT_AND_VALUE : null;
+    return candidate.fault(options);
   }
 
   private static BadInputException fatal(int linesAbove, String reason) {

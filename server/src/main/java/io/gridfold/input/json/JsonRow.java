@@ -32,7 +32,9 @@ final class JsonRow {
     this.options = options;
     this.draft = draft;
     this.feature = feature;
-    root = feature ? InputKey.feature(options.names) : InputKey.row(options.names);
+    root =
+        InputKey.forAll(
+            options, own -> feature ? InputKey.feature(own.names) : InputKey.row(own.names));
   }
 
   /** Reads the current value, and gives what is wrong with it as a whole. */
@@ -78,8 +80,12 @@ final class JsonRow {
   /** Reads the current value, whose key this is. */
   void readValue(JsonParser parser, InputKey key) {
     int fields = choice.offer(key);
+    boolean isReadFurther =
+        !key.further().isEmpty()
+            && draft.further.offer(key, (further, field) -> readField(further, field, parser));
     // GeoJSON's coordinates always have their signs.
     if (fields == 0
+        && !isReadFurther
         && !feature
         && options.checksHemispheres
         && parser.currentToken() == JsonToken.VALUE_STRING) {
@@ -95,7 +101,7 @@ final class JsonRow {
       }
     }
     for (int won = fields; won != 0; won &= won - 1) {
-      readField(Field.first(won), parser);
+      readField(draft, Field.first(won), parser);
     }
     if (key.equals(InputKey.CRS)) {
       checkCrs(parser);
@@ -123,20 +129,24 @@ final class JsonRow {
 
   /** Gives what is wrong with the object as a whole. */
   @Nullable String finish() {
+    if (draft.lacksValues()) {
+      return null;
+    }
     if (crsFault != null) {
       return crsFault;
     }
-    int missing = options.missingBeside(choice.seen());
+    int missing = options.missingKeysBeside(choice.seen());
     if (feature && (missing & (Field.LAT.bit() | Field.LON.bit())) != 0) {
       return NOT_A_POINT;
     }
+    String noun = feature ? "property" : "key";
     if (missing != 0) {
-      return options.names.missing(Field.first(missing), feature ? "property" : "key");
+      return options.names.missing(Field.first(missing), noun);
     }
-    return draft.settle(choice);
+    return draft.further.lackedKey(noun) instanceof String fault ? fault : draft.settle(choice);
   }
 
-  private void readField(Field field, JsonParser parser) {
+  private void readField(RowDraft draft, Field field, JsonParser parser) {
     JsonToken token = parser.currentToken();
     if (token == JsonToken.VALUE_STRING
         || token == JsonToken.VALUE_NUMBER_INT
@@ -149,8 +159,8 @@ final class JsonRow {
       } else {
         draft.setNumber(field, text, from, until);
       }
-    } else if (token == JsonToken.VALUE_NULL && field.tag() >= 0) {
-      draft.setNull(field);
+    } else if (token == JsonToken.VALUE_NULL && (field.bit() & Field.OWN) != 0) {
+      draft.setNull(field, "must be text or a number, not null");
     } else if (token.isBoolean() && field.tag() >= 0) {
       char[] word = parser.getString().toCharArray();
       draft.set(field, word, 0, word.length);
@@ -165,7 +175,8 @@ final class JsonRow {
       String found = token.isStructStart() ? "an object or array" : parser.getString();
       String wanted = field.isOfSensor() ? "an integer" : "a number";
       draft.fail(
-          field, options.names.title(field) + " must be text or " + wanted + ", not " + found);
+          field,
+          draft.options.names.title(field) + " must be text or " + wanted + ", not " + found);
     }
   }
 }

@@ -4,6 +4,7 @@ import static io.gridfold.input.text.BadInputException.quote;
 
 import io.gridfold.input.row.Batches;
 import io.gridfold.input.row.Field;
+import io.gridfold.input.row.FurtherDrafts;
 import io.gridfold.input.row.InputKey;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.KeyChoice;
@@ -13,6 +14,8 @@ import io.gridfold.input.row.RowDraft;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.InputLimits;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +56,10 @@ public final class LineInput {
   private final KeyChoice choice = new KeyChoice();
   private final InputKey tags;
   private final InputKey fields;
-  private final TakenMeasurements measurements;
+
+  /** One for each dataset. */
+  private final List<TakenMeasurements> measurements = new ArrayList<>();
+
   private long filledLines;
   private int fieldsInLine;
 
@@ -67,15 +73,17 @@ public final class LineInput {
     this.clockMillis = clockMillis;
     this.batches = batches;
     tokens = new LineTokens(text);
-    measurements = new TakenMeasurements(options, batches);
+    options
+        .all()
+        .forEach(own -> measurements.add(new TakenMeasurements(own, batches, measurements.size())));
     draft = new RowDraft(options, '.', clockMillis, batches);
-    tags = InputKey.tags(options.names);
-    fields = InputKey.fields(options.names, options.dataset);
+    tags = InputKey.forAll(options, own -> InputKey.tags(own.names));
+    fields = InputKey.forAll(options, own -> InputKey.fields(own.names, own.dataset));
   }
 
   public void read() throws IOException {
     var row = new PlainRow(text, options, '.', clockMillis, batches);
-    var plain = new PlainLines(text, row, options, tags, fields, measurements);
+    var plain = new PlainLines(text, row, options, tags, fields, measurements.getFirst());
     while (text.hasMore()) {
       if (PlainRow.suits(options, '.') && draft.readsPoints() && text.takeLine(plain)) {
         tokens.countLine();
@@ -121,11 +129,8 @@ public final class LineInput {
       throw tokens.fatal("a quote that opens here is closed on a later line, in the wrong place");
     }
     String fault = time != null && whole ? finish(time) : syntaxFault(time);
-    if (fault == null && draft.fault() == null) {
-      fault = measurements.take(measurement);
-      if (fault != null && !measurements.areDeclared()) {
-        throw batches.format.fault(line, fault);
-      }
+    if (fault == null && !draft.lacksValues() && draft.fault() == null) {
+      fault = takeMeasurement(line, measurement);
     }
     if (fault == null) {
       draft.end(line);
@@ -133,6 +138,25 @@ public final class LineInput {
     } else {
       draft.reject(line, fault);
     }
+  }
+
+  /** Each dataset that a line gives a reading must take it. */
+  private @Nullable String takeMeasurement(long line, String measurement) {
+    for (int share = 0; share < measurements.size(); share++) {
+      TakenMeasurements own = measurements.get(share);
+      if (draft.feeds(share) && own.fault(measurement) instanceof String fault) {
+        if (!own.areDeclared()) {
+          throw batches.format.fault(line, fault);
+        }
+        return fault;
+      }
+    }
+    for (int share = 0; share < measurements.size(); share++) {
+      if (draft.feeds(share)) {
+        measurements.get(share).take(measurement);
+      }
+    }
+    return null;
   }
 
   /** Takes what follows a comment's first word. */
@@ -156,7 +180,7 @@ public final class LineInput {
       if (key.isEmpty() || !tokens.skip('=')) {
         return false;
       }
-      set(key, choice.offer(tags.inside(key)), tokens.name(true));
+      set(key, tags.inside(key), tokens.name(true));
     }
     return tokens.skipSpaces();
   }
@@ -168,58 +192,68 @@ public final class LineInput {
         return false;
       }
       fieldsInLine++;
-      int won = choice.offer(fields.inside(key));
       if (tokens.skip('"')) {
-        set(key, won, tokens.string());
+        set(key, fields.inside(key), tokens.string());
       } else {
-        setBare(won, tokens.name(true));
+        String bare = tokens.name(true);
+        var _ = read(fields.inside(key), (own, field) -> setBare(own, field, bare));
       }
     } while (tokens.skip(','));
     return tokens.skipSpaces() || tokens.isAtEnd();
   }
 
-  private void setBare(int won, String bare) {
+  /** Gives a key's value to each field that it holds, and says whether there is any. */
+  private boolean read(InputKey key, FurtherDrafts.Cell cell) {
+    int won = choice.offer(key);
     for (int mask = won; mask != 0; mask &= mask - 1) {
-      Field field = Field.first(mask);
-      if (WHOLE.matcher(bare).matches()) {
-        set(field, bare.substring(0, bare.length() - 1));
-      } else if ((field.isOfSensor() ? DIGITS : DECIMAL).matcher(bare).matches()) {
-        draft.setNumber(field, bare.toCharArray(), 0, bare.length());
-      } else if (field.tag() >= 0 && BOOLEAN.matcher(bare).matches()) {
-        set(field, Boolean.toString(Character.toLowerCase(bare.charAt(0)) == 't'));
-      } else {
-        String wanted =
-            field == Field.SENSOR
-                ? "text in quotes, or an integer"
-                : field.tag() >= 0 ? "text in quotes, or a number" : "a number";
-        draft.fail(
-            field, options.names.title(field) + " must be " + wanted + ", not " + quote(bare));
-      }
+      cell.read(draft, Field.first(mask));
+    }
+    boolean isReadFurther = draft.further.offer(key, cell);
+    return won != 0 || isReadFurther;
+  }
+
+  private static void setBare(RowDraft draft, Field field, String bare) {
+    if (WHOLE.matcher(bare).matches()) {
+      set(draft, field, bare.substring(0, bare.length() - 1));
+    } else if ((field.isOfSensor() ? DIGITS : DECIMAL).matcher(bare).matches()) {
+      draft.setNumber(field, bare.toCharArray(), 0, bare.length());
+    } else if (field.tag() >= 0 && BOOLEAN.matcher(bare).matches()) {
+      set(draft, field, Boolean.toString(Character.toLowerCase(bare.charAt(0)) == 't'));
+    } else {
+      String wanted =
+          field == Field.SENSOR
+              ? "text in quotes, or an integer"
+              : field.tag() >= 0 ? "text in quotes, or a number" : "a number";
+      draft.fail(
+          field, draft.options.names.title(field) + " must be " + wanted + ", not " + quote(bare));
     }
   }
 
-  private void set(String key, int won, String value) {
-    if (won == 0) {
-      draft.passUnread(key, value.toCharArray(), 0, value.length());
-    }
-    for (int mask = won; mask != 0; mask &= mask - 1) {
-      set(Field.first(mask), value);
+  private void set(String name, InputKey key, String value) {
+    if (!read(key, (own, field) -> set(own, field, value))) {
+      draft.passUnread(name, value.toCharArray(), 0, value.length());
     }
   }
 
-  private void set(Field field, String value) {
+  private static void set(RowDraft draft, Field field, String value) {
     draft.set(field, value.toCharArray(), 0, value.length());
   }
 
   /** Gives what is wrong with the line as a whole. */
   private @Nullable String finish(String time) {
+    if (draft.lacksValues()) {
+      return null;
+    }
     if (time.isEmpty()) {
       return "the line has no time. The clock cannot stand in, or a retry would count it twice";
     }
-    int missing = options.missingBeside(choice.seen() | Field.TIME.bit());
+    int missing = options.missingKeysBeside(choice.seen() | Field.TIME.bit());
     if (missing != 0) {
       boolean placeless = (missing & (Field.LAT.bit() | Field.LON.bit())) != 0;
       return missing(Field.first(missing)) + (placeless && fieldsInLine == 1 ? ONE_FIELD : "");
+    }
+    if (draft.further.lackedKey("tag or field") instanceof String fault) {
+      return fault;
     }
     try {
       draft.setMillis(options.precision.millis(Long.parseLong(time), clockMillis.getAsLong()));

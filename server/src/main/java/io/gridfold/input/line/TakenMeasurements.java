@@ -17,18 +17,20 @@ import org.jspecify.annotations.Nullable;
 final class TakenMeasurements {
   private final InputOptions options;
   private final Batches batches;
+  private final int share;
   private final List<String> names = new ArrayList<>();
 
   /** How plain lines have spelt those names. */
   private final List<byte[]> spellings = new ArrayList<>();
 
-  TakenMeasurements(InputOptions options, Batches batches) {
+  TakenMeasurements(InputOptions options, Batches batches, int share) {
+    this.share = share;
     this.options = options;
     this.batches = batches;
   }
 
-  /** Takes that of a line which is otherwise good, or gives what is wrong with it. */
-  @Nullable String take(String measurement) {
+  /** What is wrong with that of a line which is otherwise good, if anything. */
+  @Nullable String fault(String measurement) {
     String name = Measurements.nameOf(measurement);
     if (tookTooManyToList() || names.contains(name)) {
       return null;
@@ -37,12 +39,16 @@ final class TakenMeasurements {
     if (known == null && !names.isEmpty()) {
       known = Measurements.declaring(names);
     }
-    if (known != null && !known.take(name)) {
-      return known.fault(options.dataset, name);
+    return known == null || known.take(name) ? null : known.fault(options.dataset, name);
+  }
+
+  /** Takes one that has no fault. */
+  void take(String measurement) {
+    String name = Measurements.nameOf(measurement);
+    if (!tookTooManyToList() && !names.contains(name)) {
+      names.add(name);
+      batches.setQuantity(share, tookTooManyToList() ? Measurements.ANY : String.join(",", names));
     }
-    names.add(name);
-    batches.quantity = tookTooManyToList() ? Measurements.ANY : String.join(",", names);
-    return null;
   }
 
   /** Without a declaration, nothing says which of two measurements is the stray one. */

@@ -3,6 +3,7 @@ package io.gridfold.input.row;
 import io.gridfold.input.text.InputLimits;
 import io.gridfold.reading.RowsBuilder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -20,7 +21,13 @@ public final class Batches {
   private final int batchRows;
   private final Consumer<Parsed> sink;
   private final List<Parsed.BadRow> errors = new ArrayList<>();
-  private RowsBuilder rows;
+
+  /** These three have an element for each dataset. */
+  private final RowsBuilder[] rows;
+
+  private final long[] missing;
+  private final String[] quantities;
+  private int furtherRows;
   private LongConsumer headerListener = _ -> {};
   private long handedOn;
   private long rejected;
@@ -38,9 +45,6 @@ public final class Batches {
   /** Whether rows are stored before the input's end has been seen, as a pipe's are. */
   public boolean isLive;
 
-  /** That of all good rows so far. */
-  public String quantity = Quantity.UNNAMED;
-
   /** See {@link Parsed#hasColumns}. */
   public boolean hasColumns;
 
@@ -52,14 +56,49 @@ public final class Batches {
       Consumer<Parsed> sink) {
     this.format = format == InputFormat.NDJSON && options.rows != null ? InputFormat.JSON : format;
     this.options = options;
-    this.expectedRows = expectedRows;
+    int datasets = 1 + options.further.size();
+    this.expectedRows = Math.ceilDiv(expectedRows, datasets);
     this.batchRows = batchRows;
     this.sink = sink;
-    rows = new RowsBuilder(expectedRows);
+    rows = new RowsBuilder[datasets];
+    missing = new long[datasets];
+    quantities = new String[datasets];
+    Arrays.fill(quantities, Quantity.UNNAMED);
+    Arrays.setAll(rows, _ -> new RowsBuilder(this.expectedRows));
   }
 
+  /** Those of the first dataset. */
   RowsBuilder rows() {
-    return rows;
+    return rows[0];
+  }
+
+  /** Takes what a good row has for one dataset, whose value may be {@link Missing#VALUE_E6}. */
+  void add(
+      int share,
+      byte[] sensor,
+      int length,
+      long millis,
+      int latE7,
+      int lonE7,
+      long valueE6,
+      int tags) {
+    boolean isMissing = valueE6 == Missing.VALUE_E6;
+    missing[share] += isMissing ? 1 : 0;
+    if (!isMissing || options.missing == Missing.ZERO) {
+      rows[share].add(sensor, 0, length, millis, latE7, lonE7, isMissing ? 0 : valueE6);
+      rows[share].tagLast(tags);
+      furtherRows += share > 0 ? 1 : 0;
+    }
+  }
+
+  /** Takes a row that has no value for any dataset. */
+  void passValueless() {
+    Arrays.setAll(missing, share -> missing[share] + 1);
+  }
+
+  /** Takes that of all of one dataset's good rows so far. */
+  public void setQuantity(int share, String quantity) {
+    quantities[share] = quantity;
   }
 
   /** Throws {@code BadInputException}, unless bad rows are skipped and within the limit. */
@@ -104,20 +143,22 @@ public final class Batches {
 
   /** Takes a header that is repeated among the rows. */
   void repeatHeader() {
-    headerListener.accept(handedOn + rows.size() + doubts.waitingRows());
+    headerListener.accept(handedOn + rows[0].size() + doubts.waitingRows());
   }
 
   public void handOnIfFull() {
-    if (rows.size() >= batchRows) {
+    if (rows[0].size() + furtherRows >= batchRows) {
       handOn();
     }
   }
 
   /** Hands on the rows that have ended, however few. It may be called amid a row. */
   public void handOn() {
-    handedOn += rows.size();
+    handedOn += rows[0].size();
     sink.accept(current());
-    rows = new RowsBuilder(expectedRows);
+    Arrays.setAll(rows, _ -> new RowsBuilder(expectedRows));
+    Arrays.fill(missing, 0);
+    furtherRows = 0;
     rejected = 0;
     passedOver = 0;
     errors.clear();
@@ -131,7 +172,13 @@ public final class Batches {
 
   /** What has not been handed on. */
   public Parsed current() {
-    return new Parsed(
-        rows.build(), rejected, List.copyOf(errors), passedOver, quantity, hasColumns);
+    boolean zero = options.missing == Missing.ZERO;
+    var shares = new Parsed.Share[rows.length];
+    Arrays.setAll(
+        shares,
+        at ->
+            new Parsed.Share(
+                rows[at].build(), zero ? 0 : missing[at], zero ? missing[at] : 0, quantities[at]));
+    return new Parsed(List.of(shares), rejected, List.copyOf(errors), passedOver, hasColumns);
   }
 }

@@ -42,7 +42,7 @@ public final class ColumnNames {
   /** The way to the key that holds a field. */
   record Path(Field field, KeyPath keys) {}
 
-  public static final ColumnNames USUAL = new ColumnNames(Map.of(), 0, Tags.NONE);
+  public static final ColumnNames USUAL = new ColumnNames(Map.of(), 0, Tags.NONE, "");
 
   /** Ends the name of a tag's column or key if the input may lack that. */
   private static final String MAY_LACK = "?";
@@ -55,7 +55,7 @@ public final class ColumnNames {
   private final int givenFields;
   private final int optionalTags;
 
-  private ColumnNames(Map<Field, String> given, int optionalTags, Tags tags) {
+  private ColumnNames(Map<Field, String> given, int optionalTags, Tags tags, String valueAlias) {
     this.tags = tags;
     this.given = given;
     this.optionalTags = optionalTags;
@@ -87,10 +87,13 @@ public final class ColumnNames {
     for (Field field : usual) {
       field.aliases.forEach(alias -> matches.putIfAbsent(alias, new Match(0, 0, field.bit())));
     }
+    if (!valueAlias.isEmpty() && !isGiven(Field.VALUE)) {
+      matches.putIfAbsent(fold(valueAlias), new Match(0, 0, Field.VALUE.bit()));
+    }
   }
 
-  /** The names that a write's parameters give. */
-  static ColumnNames of(Map<String, String> parameters, Tags tags) {
+  /** The names that a write's parameters give. The dataset's own, if any, may hold the value. */
+  static ColumnNames of(Map<String, String> parameters, Tags tags, String dataset) {
     var given = new EnumMap<Field, String>(Field.class);
     for (Field field : Field.ALL) {
       if (parameters.get(field.key) instanceof String name
@@ -128,7 +131,8 @@ public final class ColumnNames {
         && (given.containsKey(Field.LAT) || given.containsKey(Field.LON))) {
       throw new BadInputException("give position=, or lat= and lon=, not both");
     }
-    return given.isEmpty() && tags.isEmpty() ? USUAL : new ColumnNames(given, optionalTags, tags);
+    return new ColumnNames(
+        given, optionalTags, tags, parameters.containsKey("constant") ? "" : dataset);
   }
 
   /** Says whether the text lists several names, and no more than there are such fields. */
@@ -240,7 +244,7 @@ public final class ColumnNames {
     return found;
   }
 
-  /** Says that nothing holds a field. The noun is "column" or "key". */
+  /** Says that nothing holds a field. The noun is "column", or a kind of key. */
   public String missing(Field field, String noun) {
     return "no "
         + noun
@@ -251,6 +255,7 @@ public final class ColumnNames {
         + parameter(field)
         + "=NAME"
         + (field == Field.VALUE ? ", or give constant=1 if there is none" : "")
+        + (field == Field.VALUE && !noun.equals("column") ? Missing.ADVICE : "")
         + (field.tag() < 0 ? "" : ", or end that name with a question mark if it may be missing");
   }
 

@@ -18,7 +18,9 @@ public final class Doubts {
   /**
    * A row that is good but for its doubts.
    *
-   * @param mark the one in its value that may group thousands, or {@link NumberReader#NO_MARK}
+   * @param valuesE6 one for each dataset, as are the tags' codes
+   * @param mark the one in a value that may group thousands, or {@link NumberReader#NO_MARK}
+   * @param doubtedE6 that value
    */
   record Row(
       long line,
@@ -26,9 +28,10 @@ public final class Doubts {
       long timeMillis,
       int latE7,
       int lonE7,
-      long valueE6,
-      int tags,
-      char mark) {}
+      long[] valuesE6,
+      int[] tags,
+      char mark,
+      long doubtedE6) {}
 
   private final Batches batches;
   private final ArrayDeque<Row> waiting = new ArrayDeque<>(0);
@@ -61,7 +64,7 @@ public final class Doubts {
     return !waiting.isEmpty();
   }
 
-  /** Takes a row that has a doubt, or follows one that waits. */
+  /** Takes any row. It waits if it has a doubt, or follows one that does. */
   void add(Row row) {
     waiting.add(row);
     while (holdsRows() && (waiting.size() > MOST_ROWS || isSettled(waiting.element()))) {
@@ -90,26 +93,35 @@ public final class Doubts {
     if (fault(row) instanceof String fault) {
       batches.reject(row.line, fault);
     } else {
-      batches
-          .rows()
-          .add(row.sensor, 0, row.sensor.length, row.timeMillis, row.latE7, row.lonE7, row.valueE6);
-      batches.rows().tagLast(row.tags);
+      for (int share = 0; share < row.valuesE6.length; share++) {
+        batches.add(
+            share,
+            row.sensor,
+            row.sensor.length,
+            row.timeMillis,
+            row.latE7,
+            row.lonE7,
+            row.valuesE6[share],
+            row.tags[share]);
+      }
       batches.handOnIfFull();
     }
   }
 
   private @Nullable String fault(Row row) {
     char decimalMark = shownMark == NO_MARK ? presumedMark : shownMark;
-    return row.mark == NO_MARK || row.mark == decimalMark ? null : ambiguity(row);
+    return row.mark == NO_MARK || row.mark == decimalMark
+        ? null
+        : ambiguity(row.mark, row.doubtedE6);
   }
 
-  private String ambiguity(Row row) {
+  String ambiguity(char mark, long valueE6) {
     return "value is ambiguous, as its '"
-        + row.mark
+        + mark
         + "' may group thousands: it is "
-        + Decimals.value(row.valueE6)
+        + Decimals.value(valueE6)
         + " or "
-        + row.valueE6 / 1000
+        + valueE6 / 1000
         + (batches.format == InputFormat.LINE
             ? "; send it as a field without quotes"
             : "; name the decimal mark with decimal=point or decimal=comma");

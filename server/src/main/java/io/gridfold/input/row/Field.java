@@ -44,6 +44,10 @@ public enum Field {
   static final int HEMISPHERES = NORTH_SOUTH.bit() | EAST_WEST.bit();
   public static final int TAGS =
       FIRST_TAG.bit() | SECOND_TAG.bit() | THIRD_TAG.bit() | FOURTH_TAG.bit();
+
+  /** What each dataset of a list reads for itself. */
+  public static final int OWN = VALUE.bit() | TAGS;
+
   private static final Field[] BY_INDEX = values();
 
   /** The field's usual column name, and the parameter that names another. */

@@ -3,6 +3,7 @@ package io.gridfold.input.row;
 import io.gridfold.input.row.ColumnNames.Match;
 import io.gridfold.input.row.ColumnNames.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nested whether a path names it, so that a key of exactly that name is preferred
  * @param inner null if nothing inside its value is read
+ * @param further what it means to each of the {@link FurtherDrafts}, or empty if nothing to any
  */
-public record InputKey(Match match, boolean nested, @Nullable Function<String, InputKey> inner) {
+public record InputKey(
+    Match match,
+    boolean nested,
+    @Nullable Function<String, InputKey> inner,
+    List<InputKey> further) {
+  /** So many of an object's keys are worked out only once for a list of datasets. */
+  private static final int MOST_KNOWN = 256;
+
   static final InputKey IGNORED = new InputKey(Match.NONE, false, null);
 
   /** GeoJSON's {@code crs}, which holds no field but must be checked. */
@@ -37,6 +46,38 @@ public record InputKey(Match match, boolean nested, @Nullable Function<String, I
   /** Only a Point has numbers directly in its coordinates. */
   private static final InputKey GEOMETRY =
       holding(key -> key.equals("coordinates") ? COORDINATES : key.equals("crs") ? CRS : IGNORED);
+
+  private InputKey(Match match, boolean nested, @Nullable Function<String, InputKey> inner) {
+    this(match, nested, inner, List.of());
+  }
+
+  /** What a key means to all the datasets of some options. For a list, one thread uses it. */
+  public static InputKey forAll(InputOptions options, Function<InputOptions, InputKey> key) {
+    return options.further.isEmpty()
+        ? key.apply(options)
+        : joined(key.apply(options), options.further.stream().map(key).toList());
+  }
+
+  private static InputKey joined(InputKey first, List<InputKey> further) {
+    boolean leadsOn = further.stream().anyMatch(key -> key.inner != null);
+    if (first.equals(CRS)
+        || (!leadsOn && further.stream().allMatch(key -> (key.match.fields() & Field.OWN) == 0))) {
+      return first;
+    }
+    var known = new HashMap<String, InputKey>();
+    Function<String, InputKey> inner =
+        name -> {
+          if (known.size() == MOST_KNOWN) {
+            known.clear();
+          }
+          return known.computeIfAbsent(
+              name,
+              _ ->
+                  joined(
+                      first.inside(name), further.stream().map(key -> key.inside(name)).toList()));
+        };
+    return new InputKey(first.match, first.nested, leadsOn ? inner : first.inner, further);
+  }
 
   /** An object that is one reading. */
   public static InputKey row(ColumnNames names) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How to read an input: the parameters of a write, checked. Immutable. */
@@ -37,6 +39,7 @@ public final class InputOptions {
           "position_order",
           "hemispheres",
           "constant",
+          "missing",
           "columns",
           "cells",
           "separator",
@@ -57,6 +60,9 @@ public final class InputOptions {
           "unknown",
           "drop_tags",
           "on_error");
+
+  /** That of no column or key. */
+  private static final String NO_NAME = "\0";
 
   private static final List<String> ONLY_FOR_CSV = List.of("quotes", "skip", "cells", "separator");
 
@@ -82,7 +88,7 @@ public final class InputOptions {
                   "prefix"));
 
   public static final InputOptions DEFAULTS =
-      new InputOptions(Map.of(), Tags.NONE, false, "", null, true, false, Map.of());
+      new InputOptions(Map.of(), List.of(Destination.named("")), false, true, false, Map.of());
 
   public static final String CONSTANT_AND_VALUE =
       "constant= is for input with no value, and this has one; leave constant= out";
@@ -139,11 +145,19 @@ public final class InputOptions {
   final boolean hasPositionOrder;
   final boolean lonComesFirst;
 
-  /** In line protocol, a field of this name holds the value. */
+  /** A column, key or field of this name may hold the value. */
   public final String dataset;
 
   /** The dataset's, or null if this input would create it. */
   public final @Nullable Measurements measurements;
+
+  public final Missing missing;
+
+  /** The options of each dataset after the first of a list. Only their values and tags are read. */
+  public final List<InputOptions> further;
+
+  /** Whether its dataset is one of several. */
+  final boolean isListed;
 
   /** Whether {@link PlainRow} may read rows. Tests compare that with the general way. */
   final boolean readsPlainRows;
@@ -157,6 +171,7 @@ public final class InputOptions {
   private final int neededFields;
   private final int neededKeys;
   private final Map<String, String> parameters;
+  private final List<Destination> destinations;
   private final Map<String, String> folders;
 
   /** What the folders' names say of the fields for which a row has no column or key. */
@@ -171,26 +186,28 @@ public final class InputOptions {
 
   /** The same for a dataset with tags. */
   public static InputOptions of(Map<String, String> parameters, Tags tags) {
-    return of(parameters, tags, false);
+    return of(parameters, List.of(new Destination("", tags, null)));
+  }
+
+  /** The same for one dataset or more. */
+  public static InputOptions of(Map<String, String> parameters, List<Destination> destinations) {
+    return of(parameters, destinations, false);
   }
 
   private static InputOptions of(
-      Map<String, String> parameters, Tags tags, boolean limitsSkipping) {
-    if (parameters.isEmpty() && tags.isEmpty()) {
-      return DEFAULTS;
-    }
-    var options =
-        new InputOptions(parameters, tags, limitsSkipping, "", null, true, false, Map.of());
+      Map<String, String> parameters, List<Destination> destinations, boolean limitsSkipping) {
+    var options = new InputOptions(parameters, destinations, limitsSkipping, true, false, Map.of());
     options.requireColumnsRead();
     return options;
   }
 
   /**
-   * Throws {@link BadInputException} for a parameter that is wrong whatever tags the dataset has,
+   * Throws {@link BadInputException} for a parameter that is wrong whatever tags the datasets have,
    * and says whether {@code columns=} has a name that only a tag could have.
    */
-  public static boolean checkWithoutTags(Map<String, String> parameters) {
-    return !new InputOptions(parameters, Tags.NONE, false, "", null, true, false, Map.of())
+  public static boolean checkWithoutTags(Map<String, String> parameters, List<String> datasets) {
+    List<Destination> named = datasets.stream().map(Destination::named).toList();
+    return !new InputOptions(parameters, named, false, true, false, Map.of())
         .unreadColumns()
         .isEmpty();
   }
@@ -216,25 +233,43 @@ public final class InputOptions {
     return columns == null
         ? List.of()
         : columns.stream()
-            .filter(name -> !name.isBlank() && names.matchFirst(name).fields() == 0)
+            .filter(name ->
+                !name.isBlank()
+                    && all().stream().allMatch(own -> own.names.matchFirst(name).fields() == 0))
             .toList();
   }
 
   /** As {@link #of}, for a request to a node, whose cores other clients need too. */
-  public static InputOptions ofRequest(Map<String, String> parameters, Tags tags) {
-    return of(parameters, tags, true);
+  public static InputOptions ofRequest(
+      Map<String, String> parameters, List<Destination> destinations) {
+    return of(parameters, destinations, true);
   }
 
   /** These options, for input that goes to a dataset. Takes null for one that does not exist. */
   public InputOptions forDataset(String name, @Nullable Measurements its) {
-    return new InputOptions(
-        parameters, tags(), limitsSkipping, name, its, readsPlainRows, stored, folders);
+    var one = List.of(new Destination(name, tags(), its));
+    return new InputOptions(parameters, one, limitsSkipping, readsPlainRows, stored, folders);
   }
 
   /** These options, for {@code StoredReadings}. */
   public InputOptions forStoredReadings() {
     return new InputOptions(
-        parameters, tags(), limitsSkipping, dataset, measurements, readsPlainRows, true, folders);
+        parameters, destinations, limitsSkipping, readsPlainRows, true, folders);
+  }
+
+  /** These options, for input whose sensors come from elsewhere. Its rows get a stand-in. */
+  public InputOptions withoutSensors() {
+    var more = new HashMap<>(parameters);
+    more.put("sensor", NO_NAME);
+    return new InputOptions(
+        more, destinations, limitsSkipping, readsPlainRows, stored, Map.of(NO_NAME, "unnamed"));
+  }
+
+  /** Those of each of its datasets. */
+  public List<InputOptions> all() {
+    return further.isEmpty()
+        ? List.of(this)
+        : Stream.concat(Stream.of(this), further.stream()).toList();
   }
 
   /** These options, for reading an export's five fields whatever its tags hold. */
@@ -245,13 +280,18 @@ public final class InputOptions {
     if (format != InputFormat.GEOJSON) {
       others.putIfAbsent("hemispheres", "none");
     }
-    return new InputOptions(
-        others, Tags.NONE, limitsSkipping, dataset, measurements, readsPlainRows, true, folders);
+    List<Destination> untagged =
+        destinations.stream()
+            .map(one -> new Destination(one.dataset(), Tags.NONE, one.measurements()))
+            .toList();
+    return new InputOptions(others, untagged, limitsSkipping, readsPlainRows, true, folders);
   }
 
   /** Those of an export's tags that would be stored neither as a tag nor as a field. */
   public List<String> unread(List<String> exportedTags) {
-    return exportedTags.stream().filter(name -> names.match(name).named() == 0).toList();
+    return exportedTags.stream()
+        .filter(name -> all().stream().allMatch(own -> own.names.match(name).named() == 0))
+        .toList();
   }
 
   /** Throws {@link BadInputException} if one of an export's tags would be lost unasked. */
@@ -265,52 +305,65 @@ public final class InputOptions {
   /** These options, for a file below folders such as {@code class=truck}. A null is empty here. */
   public InputOptions inFolders(Map<String, String> textByColumn) {
     return new InputOptions(
-        parameters,
-        tags(),
-        limitsSkipping,
-        dataset,
-        measurements,
-        readsPlainRows,
-        stored,
-        textByColumn);
+        parameters, destinations, limitsSkipping, readsPlainRows, stored, textByColumn);
   }
 
   /** These options, for input that may have tags which the dataset lacks. */
   public InputOptions droppingTags() {
     var more = new HashMap<>(parameters);
     more.put("drop_tags", "true");
-    return new InputOptions(
-        more, tags(), limitsSkipping, dataset, measurements, readsPlainRows, stored, folders);
+    return new InputOptions(more, destinations, limitsSkipping, readsPlainRows, stored, folders);
   }
 
   /** Whether a column of this name would hold a tag. */
   public boolean namesTag(String column) {
-    return (names.match(column).fields() & Field.TAGS) != 0;
+    return all().stream().anyMatch(own -> (own.names.match(column).fields() & Field.TAGS) != 0);
   }
 
   public InputOptions withoutPlainRows() {
-    return new InputOptions(
-        parameters, tags(), limitsSkipping, dataset, measurements, false, stored, folders);
+    return new InputOptions(parameters, destinations, limitsSkipping, false, stored, folders);
   }
 
   private InputOptions(
-      Map<String, String> parameters,
-      Tags tags,
+      Map<String, String> given,
+      List<Destination> destinations,
       boolean limitsSkipping,
-      String dataset,
-      @Nullable Measurements measurements,
+      boolean plainRows,
+      boolean stored,
+      Map<String, String> folders) {
+    this(0, given, destinations, limitsSkipping, plainRows, stored, folders);
+  }
+
+  /** For the dataset at one place of the list. */
+  private InputOptions(
+      int at,
+      Map<String, String> given,
+      List<Destination> destinations,
+      boolean limitsSkipping,
       boolean plainRows,
       boolean stored,
       Map<String, String> folders) {
     this.folders = folders;
-    this.parameters = Map.copyOf(parameters);
-    this.dataset = dataset;
-    this.measurements = measurements;
+    this.parameters = Map.copyOf(given);
+    this.destinations = destinations;
     this.stored = stored;
-
     this.limitsSkipping = limitsSkipping;
+    isListed = destinations.size() > 1;
+    dataset = destinations.get(at).dataset();
+    measurements = destinations.get(at).measurements();
+    Tags tags = destinations.get(at).tags();
+    further =
+        at > 0 || !isListed
+            ? List.of()
+            : IntStream.range(1, destinations.size())
+                .mapToObj(next ->
+                    new InputOptions(
+                        next, given, destinations, limitsSkipping, plainRows, stored, folders))
+                .toList();
+    Map<String, String> parameters =
+        isListed ? Destination.parametersOf(at, destinations, given) : given;
     parameters.forEach(InputOptions::check);
-    names = ColumnNames.of(parameters, tags);
+    names = ColumnNames.of(parameters, tags, dataset);
     tagReader = new TagReader(tags, parameters.getOrDefault("unknown", ""));
     rows = parameters.get("rows");
     allowsEarlyTimes =
@@ -321,7 +374,7 @@ public final class InputOptions {
     fallbacks =
         names.fieldsAmong(folders, Field.SENSOR.bit() | Field.PARTS | (dropsTags ? 0 : Field.TAGS));
     fallbackFields = fallbacks.keySet().stream().mapToInt(Field::bit).sum();
-    readsPlainRows = plainRows && fallbacks.isEmpty();
+    readsPlainRows = plainRows && fallbacks.isEmpty() && !isListed;
     splitsAtBlanks = choice(parameters, "separator", "blank") != null;
     skipsPrefixes = choice(parameters, "prefix", "skip") != null;
     boolean exact = "exact".equals(choice(parameters, "exponents", "check", "exact"));
@@ -348,6 +401,13 @@ public final class InputOptions {
     constantE6 = constant == null ? null : constant(constant);
     if (constant != null && names.isGiven(Field.VALUE)) {
       throw new BadInputException("give value= or constant=, not both");
+    }
+    missing =
+        choice(parameters, "missing", "fail", "skip", "zero") instanceof String rule
+            ? Missing.valueOf(rule.toUpperCase(Locale.ROOT))
+            : Missing.FAIL;
+    if (constant != null && missing != Missing.FAIL) {
+      throw new BadInputException("give missing= or constant=, not both");
     }
     String decimal = choice(parameters, "decimal", "point", "comma");
     decimalMark = decimal == null ? NumberReader.NO_MARK : decimal.equals("point") ? '.' : ',';
@@ -396,12 +456,24 @@ public final class InputOptions {
     return neededKeys & ~names.withJoined(held | fallbackFields);
   }
 
+  /** The same for one row's keys, which may lack the value if {@code missing=} says so. */
+  public int missingKeysBeside(int held) {
+    return missingBeside(held | (missing == Missing.FAIL ? 0 : Field.VALUE.bit()));
+  }
+
   boolean suit(InputFormat format) {
     return unsuited(format) == null;
   }
 
   /** Throws {@link BadInputException} unless each of the options applies to the format. */
   public void requireSuit(InputFormat format) {
+    // Only a header could show that this is one name, and no list.
+    if (missing != Missing.FAIL
+        && format != InputFormat.CSV
+        && format != InputFormat.PARQUET
+        && names.wanted(Field.VALUE).contains(",")) {
+      throw new BadInputException("value= lists several names, but there is one dataset");
+    }
     if (unsuited(format) instanceof String name) {
       throw new BadInputException(
           name

@@ -2,58 +2,134 @@ package io.gridfold.input.row;
 
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * An input, or one batch of it.
  *
+ * @param shares one for each of its datasets, in their order
  * @param rejected the bad rows that {@code on_error=skip} left out
  * @param errors those of them that are among the input's first {@link #MAX_ERRORS}
  * @param passedOver the lines of CSV that were taken for titles or comments, or that {@code skip=}
  *     covers
- * @param quantity the {@link Quantity} of all its rows
  * @param hasColumns whether it is CSV with a header or a row that shows its columns
  */
 public record Parsed(
-    Rows rows,
-    long rejected,
-    List<BadRow> errors,
-    long passedOver,
-    String quantity,
-    boolean hasColumns) {
+    List<Share> shares, long rejected, List<BadRow> errors, long passedOver, boolean hasColumns) {
   public static final int MAX_ERRORS = 100;
 
   /** The code of a rejected row that {@link Batches#keepsBadTags} hands on. No tags have it. */
   public static final int BAD_TAGS = Character.MAX_VALUE;
 
-  public Parsed(Rows rows, long rejected, List<BadRow> errors, long passedOver) {
-    this(rows, rejected, errors, passedOver, Quantity.UNNAMED, false);
+  /**
+   * What the good rows give one dataset.
+   *
+   * @param missing the rows that gave it no reading, under {@code missing=skip}
+   * @param zeros the readings whose value {@code missing=zero} has supplied
+   * @param quantity the {@link Quantity} of all its rows
+   */
+  public record Share(Rows rows, long missing, long zeros, String quantity) {
+    /** How many values the input itself had. */
+    public long values() {
+      return rows.size() - zeros;
+    }
+  }
+
+  /** Input for so many datasets that is bad as a whole. */
+  public static Parsed bad(int datasets, long rejected, BadRow fault) {
+    var none = Collections.nCopies(datasets, new Share(Rows.NONE, 0, 0, Quantity.UNNAMED));
+    return new Parsed(none, rejected, List.of(fault), 0, false);
+  }
+
+  /** One batch or more of one input. */
+  public static Parsed join(List<Parsed> batches) {
+    Parsed last = batches.getLast();
+    if (batches.size() == 1) {
+      return last;
+    }
+    List<Share> shares =
+        IntStream.range(0, last.shares.size())
+            .mapToObj(at -> batches.stream().map(batch -> batch.shares.get(at)).toList())
+            .map(parts ->
+                new Share(
+                    Rows.join(parts.stream().map(Share::rows).toList()),
+                    parts.stream().mapToLong(Share::missing).sum(),
+                    parts.stream().mapToLong(Share::zeros).sum(),
+                    parts.getLast().quantity))
+            .toList();
+    return new Parsed(
+        shares,
+        batches.stream().mapToLong(Parsed::rejected).sum(),
+        batches.stream().flatMap(batch -> batch.errors.stream()).toList(),
+        batches.stream().mapToLong(Parsed::passedOver).sum(),
+        last.hasColumns);
+  }
+
+  /** Those of its first dataset, which mostly is its only one. */
+  public Rows rows() {
+    return shares.getFirst().rows;
+  }
+
+  /** The same input with other shares, such as one of its own. */
+  public Parsed with(List<Share> others) {
+    return new Parsed(others, rejected, errors, passedOver, hasColumns);
+  }
+
+  /** Those of each dataset. */
+  public List<Rows> allRows() {
+    return shares.size() == 1 ? List.of(rows()) : shares.stream().map(Share::rows).toList();
+  }
+
+  /** For all its datasets together. */
+  public long readings() {
+    long readings = 0;
+    for (Share share : shares) {
+      readings += share.rows.size();
+    }
+    return readings;
+  }
+
+  /** Those that gave a reading, and those that had no value. */
+  public long goodRows() {
+    return rows().size() + shares.getFirst().missing;
   }
 
   /** Leaves out the rows that have {@link #BAD_TAGS}. */
   public Parsed withoutBadTags() {
-    return keeping(row -> rows.tag(row) != BAD_TAGS, rejected, errors);
+    return with(keeping((rows, row) -> rows.tag(row) != BAD_TAGS));
   }
 
-  /** Counts the other rows as bad, for one cause. */
-  public Parsed rejectingAllBut(IntPredicate good, String cause) {
-    long bad = IntStream.range(0, rows.size()).filter(good.negate()).count();
-    return keeping(
-        good,
-        rejected + bad,
-        Stream.concat(errors.stream(), Stream.of(new BadRow(0, cause))).toList());
+  /** Counts the other readings as bad rows, for one cause. */
+  public Parsed rejectingAllBut(RowTest good, String cause) {
+    List<Share> kept = keeping(good);
+    long bad = readings() - kept.stream().mapToLong(share -> share.rows.size()).sum();
+    List<BadRow> faults = Stream.concat(errors.stream(), Stream.of(new BadRow(0, cause))).toList();
+    return new Parsed(kept, rejected + bad, faults, passedOver, hasColumns);
   }
 
-  private Parsed keeping(IntPredicate good, long bad, List<BadRow> faults) {
-    if (IntStream.range(0, rows.size()).allMatch(good)) {
-      return this;
+  private List<Share> keeping(RowTest good) {
+    return shares.stream().map(share -> keeping(share, good)).toList();
+  }
+
+  private static Share keeping(Share share, RowTest good) {
+    Rows rows = share.rows;
+    if (IntStream.range(0, rows.size()).allMatch(row -> good.holds(rows, row))) {
+      return share;
     }
     var kept = new RowsBuilder(rows.size());
-    IntStream.range(0, rows.size()).filter(good).forEach(row -> kept.add(rows, row));
-    return new Parsed(kept.build(), bad, faults, passedOver, quantity, hasColumns);
+    IntStream.range(0, rows.size())
+        .filter(row -> good.holds(rows, row))
+        .forEach(row -> kept.add(rows, row));
+    return new Share(
+        kept.build(), share.missing, Math.min(share.zeros, kept.size()), share.quantity);
+  }
+
+  /** Judges one reading. */
+  public interface RowTest {
+    boolean holds(Rows rows, int row);
   }
 
   /** A row's line, or its number in a JSON array, from 1, and what is wrong with it. */

@@ -2,6 +2,7 @@ package io.gridfold.input.row;
 
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.InputLimits;
+import io.gridfold.input.text.NullMarks;
 import io.gridfold.input.text.PointText;
 import io.gridfold.input.text.SensorText;
 import io.gridfold.reading.Rows;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * reuse their buffers, and faults wait for the row's end. One thread uses it.
  */
 public final class RowDraft {
-  private final InputOptions options;
+  public final InputOptions options;
+  public final FurtherDrafts further;
   private final NumberReader numbers;
   private final LongSupplier clockMillis;
   private final Batches batches;
@@ -36,6 +38,9 @@ public final class RowDraft {
   private int lonE7;
   private long valueE6;
   private boolean sensorMayBeRounded;
+
+  /** Whether the row has had a value so far, good or bad. */
+  private boolean hasValue;
 
   /** The {@link Hemispheres} that the row's unread cells name. */
   private int unreadHemispheres;
@@ -53,6 +58,11 @@ public final class RowDraft {
     this.batches = batches;
     hasConstant = options.constantE6 != null;
     valueE6 = options.constantE6 == null ? 0 : options.constantE6;
+    further =
+        options.further.isEmpty()
+            ? FurtherDrafts.NONE
+            : new FurtherDrafts(
+                options.further, own -> new RowDraft(own, likelyMark, clockMillis, batches));
   }
 
   /** Sets a field, in place of whatever it held. All but a sensor may have blanks around it. */
@@ -60,7 +70,7 @@ public final class RowDraft {
     int from = field == Field.SENSOR ? start : skipBlanks(text, start, end);
     int until = field == Field.SENSOR ? end : dropBlanks(text, from, end);
     if (from == until && field.tag() < 0) {
-      fail(field, field.key + " is empty");
+      setNull(field, "is empty");
     } else {
       setTrimmed(field, text, from, until);
     }
@@ -134,7 +144,12 @@ public final class RowDraft {
   }
 
   private void setValue(char[] text, int from, int until, boolean bare) {
-    if (!hasConstant) {
+    hasValue =
+        options.missing == Missing.FAIL
+            || batches.format != InputFormat.CSV
+            || !options.checksNulls
+            || !NullMarks.is(text, from, until);
+    if (hasValue && !hasConstant) {
       valueE6 = numbers.value(text, from, until, bare);
     }
   }
@@ -182,10 +197,26 @@ public final class RowDraft {
     return numbers.partOfPosition(field, text, from, dropBlanks(text, from, end));
   }
 
-  /** Says that a tag has no value. */
-  public void setNull(Field tag) {
-    choices[tag.tag()] = Tag.NULL;
-    faultyFields &= ~tag.bit();
+  /**
+   * Says that a field's cell or key holds nothing.
+   *
+   * @param fault such as "is null", for a field that must hold something
+   */
+  public void setNull(Field field, String fault) {
+    if (field.tag() >= 0) {
+      choices[field.tag()] = Tag.NULL;
+    } else if (field == Field.VALUE && options.missing != Missing.FAIL) {
+      hasValue = false;
+    } else {
+      fail(field, field.key + " " + fault + (field == Field.VALUE ? Missing.ADVICE : ""));
+      return;
+    }
+    faultyFields &= ~field.bit();
+  }
+
+  /** Whether the row is passed over unread, since {@code missing=skip} finds no value in it. */
+  public boolean lacksValues() {
+    return options.missing == Missing.SKIP && !hasValue && further.lackValues();
   }
 
   public void setMillis(long millis) {
@@ -198,6 +229,7 @@ public final class RowDraft {
    * @param own the mask of the fields that have been set or failed
    */
   public void complete(int own) {
+    further.complete();
     for (int mask = options.fallbackFields & ~own; mask != 0; mask &= mask - 1) {
       char[] text = Objects.requireNonNull(options.fallbacks.get(Field.first(mask))).toCharArray();
       set(Field.first(mask), text, 0, text.length);
@@ -246,12 +278,16 @@ public final class RowDraft {
    */
   public @Nullable String settle(KeyChoice choice) {
 
-    for (int tied = choice.tied(); tied != 0; tied &= tied - 1) {
-      fail(Field.first(tied), options.names.repeated(Field.first(tied), "key"));
-    }
+    failTied(choice.tied());
     complete(choice.seen());
     boolean twoValues = hasConstant && (choice.seen() & Field.VALUE.bit()) != 0;
     return twoValues ? InputOptions.CONSTANT_AND_VALUE : null;
+  }
+
+  void failTied(int fields) {
+    for (int tied = fields; tied != 0; tied &= tied - 1) {
+      fail(Field.first(tied), options.names.repeated(Field.first(tied), "key"));
+    }
   }
 
   /** Whether no position has shown a decimal comma since the last that showed a point. */
@@ -260,6 +296,7 @@ public final class RowDraft {
   }
 
   public void fail(Field field, String reason) {
+    hasValue |= field == Field.VALUE;
     faultyFields |= field.bit();
     faults[field.index()] = reason;
   }
@@ -270,17 +307,26 @@ public final class RowDraft {
   }
 
   public boolean isFaulty() {
-    return faultyFields != 0;
+    return faultyFields != 0 || further.fault() != null;
   }
 
   /** Whether only its tags are bad, and {@link Batches#keepsBadTags such rows are handed on}. */
   public boolean isKeptWithBadTags() {
-    return batches.keepsBadTags && isFaulty() && (faultyFields & ~Field.TAGS) == 0;
+    return batches.keepsBadTags
+        && further.isEmpty()
+        && isFaulty()
+        && (faultyFields & ~Field.TAGS) == 0;
   }
 
   /** What is wrong with the first bad field of a row that {@link #isFaulty}. */
   public String fieldFault() {
+    if (faultyFields == 0) {
+      return Objects.requireNonNull(further.fault());
+    }
     Field first = Field.first(faultyFields);
+    if (options.isListed && (first.bit() & Field.OWN) != 0) {
+      return "for " + options.dataset + ", " + faults[first.index()];
+    }
     boolean swapped =
         first == Field.LAT
             && (faultyFields & Field.LON.bit()) == 0
@@ -304,27 +350,77 @@ public final class RowDraft {
 
   /** Ends a row whose needed fields have all been set or failed. */
   public void end(long line) {
+    if (lacksValues()) {
+      discard();
+      batches.passValueless();
+      return;
+    }
     boolean badTags = isKeptWithBadTags();
     if (fault() instanceof String fault) {
+      boolean hadValue = hasValue;
       reject(line, fault);
       if (!badTags) {
         return;
       }
+      hasValue = hadValue;
     }
-    unreadHemispheres = 0;
     latE7 = latSign < 0 ? -Math.abs(latE7) : latE7;
     lonE7 = lonSign < 0 ? -Math.abs(lonE7) : lonE7;
     int tags = badTags ? Parsed.BAD_TAGS : options.tags().code(choices);
-    Arrays.fill(choices, Tag.NULL);
-    char mark = numbers.doubtfulMark();
+    char mark = doubtfulMark();
     boolean sure = mark == NumberReader.NO_MARK || mark == batches.doubts.shownMark();
-    if (sure && !batches.doubts.holdsRows()) {
-      batches.rows().add(sensor, 0, sensorLength, timeMillis, latE7, lonE7, valueE6);
-      batches.rows().tagLast(tags);
+    if (sure && !batches.doubts.holdsRows() && further.isEmpty()) {
+      batches.add(0, sensor, sensorLength, timeMillis, latE7, lonE7, valueOrMissing(), tags);
+      discard();
     } else {
-      byte[] name = Arrays.copyOf(sensor, sensorLength);
-      batches.doubts.add(new Doubts.Row(line, name, timeMillis, latE7, lonE7, valueE6, tags, mark));
+      endByDoubts(line, tags);
     }
+  }
+
+  private void endByDoubts(long line, int tags) {
+    var valuesE6 = new long[1 + further.drafts.length];
+    var codes = new int[valuesE6.length];
+    RowDraft doubted = this;
+    for (int share = 0; share < valuesE6.length; share++) {
+      RowDraft draft = share == 0 ? this : further.drafts[share - 1];
+      valuesE6[share] = draft.valueOrMissing();
+      codes[share] = share == 0 ? tags : draft.options.tags().code(draft.choices);
+      if (doubted.doubtfulMark() == NumberReader.NO_MARK) {
+        doubted = draft;
+      } else if (draft.doubtfulMark() != NumberReader.NO_MARK
+          && draft.doubtfulMark() != doubted.doubtfulMark()) {
+        reject(line, batches.doubts.ambiguity(draft.doubtfulMark(), draft.valueE6));
+        return;
+      }
+    }
+    byte[] name = Arrays.copyOf(sensor, sensorLength);
+    var row =
+        new Doubts.Row(
+            line,
+            name,
+            timeMillis,
+            latE7,
+            lonE7,
+            valuesE6,
+            codes,
+            doubted.doubtfulMark(),
+            doubted.valueE6);
+    discard();
+    batches.doubts.add(row);
+  }
+
+  /** Whether a good row gives the dataset at some place of the list a reading. */
+  public boolean feeds(int share) {
+    return options.missing != Missing.SKIP
+        || (share == 0 ? this : further.drafts[share - 1]).hasValue;
+  }
+
+  private long valueOrMissing() {
+    return hasValue || hasConstant ? valueE6 : Missing.VALUE_E6;
+  }
+
+  private char doubtfulMark() {
+    return hasValue ? numbers.doubtfulMark() : NumberReader.NO_MARK;
   }
 
   /** Ends a row that is bad as a whole. */
@@ -345,6 +441,8 @@ public final class RowDraft {
     unreadHemispheres = 0;
     Arrays.fill(choices, Tag.NULL);
     numbers.forgetRow();
+    hasValue = false;
+    further.discard();
   }
 
   public static int skipBlanks(char[] text, int from, int until) {

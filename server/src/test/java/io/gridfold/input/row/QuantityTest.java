@@ -34,7 +34,7 @@ class QuantityTest {
         fault.reason().endsWith("gridfold measurements speed cars trucks wind"), fault.reason());
     Parsed parsed = parse(VEHICLES, text, option, "on_error=skip");
     assertEquals(8, parsed.rows().size());
-    assertEquals("cars,trucks", parsed.quantity());
+    assertEquals("cars,trucks", parsed.shares().getFirst().quantity());
   }
 
   @Test
@@ -55,7 +55,7 @@ class QuantityTest {
             .collect(Collectors.joining());
     Parsed parsed = parse(Measurements.ALL, text);
     assertEquals(40, parsed.rows().size());
-    assertEquals(Measurements.ANY, parsed.quantity());
+    assertEquals(Measurements.ANY, parsed.shares().getFirst().quantity());
   }
 
   @ParameterizedTest
@@ -78,14 +78,15 @@ class QuantityTest {
   @Test
   void aBadLineSettlesNothing() {
     String text = line("coolant", "value").replace("lat=1", "lat=91") + line("Cars", "value");
-    assertEquals("cars", parse(null, text, "on_error=skip").quantity());
+    assertEquals("cars", parse(null, text, "on_error=skip").shares().getFirst().quantity());
   }
 
   @Test
   void anyMeasurementFitsInAHeader() {
     for (String name : List.of("Łódź", "a\\ b;\\ tags=1", "x".repeat(9_000))) {
-      String quantity = parse(null, line(name, "value").repeat(3)).quantity();
-      assertNotEquals(quantity, parse(null, line(name + "2", "value")).quantity());
+      String quantity = parse(null, line(name, "value").repeat(3)).shares().getFirst().quantity();
+      assertNotEquals(
+          quantity, parse(null, line(name + "2", "value")).shares().getFirst().quantity());
       assertEquals(quantity, Quantity.in(Quantity.addTo("text/csv", quantity) + "; dataset=1"));
       assertEquals(List.of(quantity), Measurements.declaring(List.of(quantity)).names());
     }
