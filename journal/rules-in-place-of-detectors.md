@@ -45,6 +45,9 @@ The check is in `Input`, so writes, `import` and Kafka share it, and `DroppedTag
 **The cost is real.** JavaScript spells a time as an export does. So a feed of `sensor`, `time`, `lat`, `lon`, `value` and `battery`, in that order, now needs `drop_tags=true`. Eleven of our own test cases were such files.
 Refusing only values that a tag could hold was not built: that feed would then be refused whenever its battery level happened to be whole, which is worse than always.
 
+An independent test found that chance is left all the same. Java prints a time with three decimals only if its microseconds are zero, so one record in hundreds looks like an export. The Kafka ingest took those for bad records, committed, and exited with 0: 297 of 300 were stored.
+It now stops there and commits nothing. A write still gets 400, which its sender sees. Sparing JSON was not chosen, since an export of one reading has the same bytes.
+
 ## Pipes
 
 Gzip has its checksum at its end, and a GeoJSON collection may have its `crs` there.
@@ -57,6 +60,13 @@ Gzip has its checksum at its end, and a GeoJSON collection may have its `crs` th
 | refuse both | Chosen. Lone features still pass, since each is whole before it is stored |
 
 No rule helps `zcat`. It hands on damaged text and then fails, and a pipe does not carry its exit status. That is damage which leaves valid input, so the manual now gives `import` the files.
+
+## Other checks
+
+Of 123 variants of a CSV, a JSON and an NDJSON file as people save them, 78 gave the clean result, 29 were refused with a cause, and 15 were changed on purpose.
+One differed in silence: blanks around a sensor stay part of its name, as the manual and RFC 4180 say. Trimming them would count a file of 0.5.1 twice when it is loaded again.
+
+The check for exports also made 1,305 reads of `PlainRowsTest` end early, and it still passed. We found that by logging which tests reach the refusal.
 
 ## Speed
 

@@ -1,7 +1,9 @@
 package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.binary.BinaryInput;
+import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.input.Input;
+import io.gridfold.input.export.ExportStart;
 import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
@@ -32,6 +34,7 @@ record RecordReader(InputOptions options, @Nullable BinaryInput binary) {
         return bad(e.reason());
       }
     }
+    requireTagsKept(value);
     Parsed parsed = readInAnyForm(value, nowMillis);
     if (parsed.goodRows() > 0
         || parsed.rejected() > 0
@@ -41,6 +44,16 @@ record RecordReader(InputOptions options, @Nullable BinaryInput binary) {
     }
     return bad(
         "the record has no reading, only lines that --skip covers or that look like titles or comments");
+  }
+
+  /** The options are at fault and the record is sound, so the ingest must not get past it. */
+  private void requireTagsKept(byte[] value) {
+    try {
+      options.requireKept(ExportStart.tags(value));
+    } catch (BadInputException e) {
+      throw new IllegalStateException(
+          "stopped without committing a record, since " + ReadOptions.withFlags(e.reason()), e);
+    }
   }
 
   private Parsed bad(String cause) {

@@ -228,6 +228,22 @@ class KafkaDatasetsIT extends KafkaFixture {
   }
 
   @Test
+  void oneRecordOfAFeedThatLooksLikeAnExportIsNotLeftBehind() throws Exception {
+    createTopic("alike");
+    String row =
+        "{\"sensor\":\"a\",\"time\":\"2026-01-05T08:00:00.250MICROSZ\",\"lat\":1,\"lon\":2,\"value\":N,\"battery\":80}";
+    send(
+        "alike",
+        IntStream.range(0, 30)
+            .mapToObj(n ->
+                row.replace("MICROS", n == 20 ? "" : "001").replace("N", "" + n).getBytes(UTF_8))
+            .toList());
+    assertFails("give --drop-tags", toEnd(live, "alike"));
+    toEnd(live, "alike", "--drop-tags").succeeded();
+    Samples.assertHolds(30, live, 0, "alike");
+  }
+
+  @Test
   void aFeedThatTurnsExpiredIsNotCommitted() throws Exception {
     Process ingest = followAfterGoodRecords("turned");
     String old = Samples.json(0).replace("1700000000000", "\"1970-01-20T00:00:00Z\"");
