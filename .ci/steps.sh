@@ -109,7 +109,7 @@ lint_scripts() {
   shellcheck "${scripts[@]}"
   shfmt --diff --indent 2 --case-indent "${scripts[@]}"
   flake8 --config known-issues/.flake8 cli/src/test
-  mypy --strict --cache-dir /dev/null --ignore-missing-imports cli/src/test/resources
+  mypy --strict --cache-dir /dev/null --ignore-missing-imports --explicit-package-bases cli/src/test/resources
   flake8 --config known-issues/.flake8 known-issues known-issues/run sim/model
   mypy --strict --cache-dir /dev/null known-issues known-issues/run sim/model
   clang-format --dry-run --Werror sim/model/votes.cpp

@@ -81,7 +81,7 @@ FIX = record("Fix", sensor="string", time="long", lat="double", lon="double", va
              ew={"type": "enum", "name": "Side", "symbols": ["E", "W"]})
 avro("fixes", record("Fixes", fixes={"type": "array", "items": FIX}),
      {"fixes": [{"sensor": "a", "time": 1767600000000, "lat": 33.5, "lon": 70.5, "value": n, "ns": ns, "ew": ew}
-                for n, (ns, ew) in enumerate(["NE", "SW"])]})
+                for n, (ns, ew) in enumerate([("N", "E"), ("S", "W")])]})
 
 for name in ("fleet", "transit"):
     protoc("--include_imports", f"--descriptor_set_out={name}.desc", f"{name}.proto")
