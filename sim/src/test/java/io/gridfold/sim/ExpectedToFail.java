@@ -42,7 +42,7 @@ public @interface ExpectedToFail {
       }
       Assertions.fail(
           "This was expected to fail, but passes. If the bug is fixed, remove @ExpectedToFail, and"
-              + " the test's row in README.md.");
+              + " the test's row in known-issues/README.md.");
     }
   }
 }
