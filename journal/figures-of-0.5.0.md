@@ -42,6 +42,8 @@ Both had seed 910301, `--preload 16m --duration 15s --check 3`, and the tool of 
 | e48499f | `--warm-up 20s --slow-write 25ms`, and no `--memory` | 11,988 queries missed, and 270,000 of 400,000 rows a second stored, on 11.7 cores. That was better than its warm-up, so it might have recovered later | 14, 9 |
 | QuestDB | `--peer-only --warm-up 40s --peer-rates 80,160,240,320` | With 17 minutes stored: 10/500/1,010 at 80 a second, 522/1,290/2,290 at 160, and 2,330/3,420/4,360 at 240. Its warm-up missed 2,378 | 3, 0 |
 
+e48499f, the first full build, answered 1,220 of 2,000 queries a second, and loaded 2.1 million readings a second in bulk.
+
 ## Against 0.4.1
 
 40900238 and 58390ee8 ran in this order on one machine, at 1.5 x. Twenty minutes were left, so the history was cut to ten minutes, about half of the workload's. No wait was over 3 s.
@@ -56,3 +58,24 @@ Both had seed 910301, `--preload 16m --duration 15s --check 3`, and the tool of 
 | | 0.5.0 | not started: a deadline set beforehand was too near | | | | | |
 
 Neither warm-up of 0.5.0 was held, and all three of 0.4.1 were. The cause of those slow acknowledgements was not sought.
+
+Both held the timed load. 0.5.0 needs a third less CPU and about half the memory, but its typical query and write take longer.
+
+| figure | 0.4.1, three runs | 0.5.0, two runs |
+| --- | --- | --- |
+| cores | 4.8, 5.0, 5.1 | 3.3, 3.3 |
+| query p50 | 1.1, 1.2, 1.2 | 3.5, 3.5 |
+| query p99 | 12, 12, 13 | 14, 14 |
+| query p99.9 | 24, 28, 29 | 36, 49 |
+| acknowledgement p50 | 8, 10, 9 | 22, 22 |
+| acknowledgement p99 | 29, 47, 32 | 40, 39 |
+| the same in the warm-up, straight after the bulk load | 32, 36, 35 | **214, 471** |
+| bytes of memory for a reading | 47 | 25 |
+| bytes of disk for a copy; with the intake buffer and logs | 18; 19 | 9.5; 16 |
+| bulk load, million readings a second | 3.3, 3.7, 3.5 | 3.3, 3.3 |
+
+```sh
+# For 0.4.1, add --launcher OTHER/bin/gridfold; seeds up to 910503
+bin/gridfold bench --cores 0-3,4-7,8-11 --load-cores 12-23 --memory 13g \
+  --seed 910501 --scale 1.5 --retention 21m --preload 8m --warm-up 20s --duration 20s --check 2
+```
