@@ -13,6 +13,7 @@ import io.gridfold.input.row.PlainText;
 import io.gridfold.input.row.RowDraft;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.InputLimits;
+import io.gridfold.input.text.Times;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * thread uses it.
  */
 public final class LineInput {
-  private static final Pattern WHOLE = Pattern.compile("-?\\d++i|\\d++u");
-  private static final Pattern DIGITS = Pattern.compile("-?\\d++");
   private static final Pattern BOOLEAN = Pattern.compile("[tT](rue)?|TRUE|[fF](alse)?|FALSE");
   private static final Pattern DECIMAL =
       Pattern.compile("[-+]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
@@ -122,7 +121,7 @@ public final class LineInput {
     String time = !measurement.isEmpty() && readTags() && readFields() ? tokens.name(false) : null;
     boolean whole =
         time != null
-            && (time.isEmpty() || DIGITS.matcher(time).matches())
+            && (time.isEmpty() || integerEnd(time) == time.length())
             && tokens.endsAfterBlanks();
     if (!whole && tokens.spansLines()) {
       // Nobody can tell which of those lines were rows, so on_error=skip cannot go on.
@@ -213,9 +212,12 @@ public final class LineInput {
   }
 
   private static void setBare(RowDraft draft, Field field, String bare) {
-    if (WHOLE.matcher(bare).matches()) {
-      set(draft, field, bare.substring(0, bare.length() - 1));
-    } else if ((field.isOfSensor() ? DIGITS : DECIMAL).matcher(bare).matches()) {
+    int end = integerEnd(bare);
+    if (end > 0
+        && end == bare.length() - 1
+        && (bare.endsWith("i") || (bare.endsWith("u") && !bare.startsWith("-")))) {
+      set(draft, field, bare.substring(0, end));
+    } else if (end == bare.length() || (!field.isOfSensor() && isDecimal(bare, end))) {
       draft.setNumber(field, bare.toCharArray(), 0, bare.length());
     } else if (field.tag() >= 0 && BOOLEAN.matcher(bare).matches()) {
       set(draft, field, Boolean.toString(Character.toLowerCase(bare.charAt(0)) == 't'));
@@ -227,6 +229,25 @@ public final class LineInput {
       draft.fail(
           field, draft.options.names.title(field) + " must be " + wanted + ", not " + quote(bare));
     }
+  }
+
+  /** Where the digits end that a text begins with, after any minus, or -1 if there are none. */
+  private static int integerEnd(String text) {
+    return digitsEnd(text, text.startsWith("-") ? 1 : 0);
+  }
+
+  private static int digitsEnd(String text, int from) {
+    int at = from;
+    while (at < text.length() && Times.isDigit(text.charAt(at))) {
+      at++;
+    }
+    return at > from ? at : -1;
+  }
+
+  /** The pattern alone took a quarter of the time of a line with several values. */
+  private static boolean isDecimal(String text, int integerEnd) {
+    return (text.startsWith(".", integerEnd) && digitsEnd(text, integerEnd + 1) == text.length())
+        || DECIMAL.matcher(text).matches();
   }
 
   private void set(String name, InputKey key, String value) {

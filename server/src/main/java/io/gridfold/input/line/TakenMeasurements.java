@@ -20,6 +20,9 @@ final class TakenMeasurements {
   private final int share;
   private final List<String> names = new ArrayList<>();
 
+  /** The latest that was taken, which the next line mostly has too. */
+  private String latest = "";
+
   /** How plain lines have spelt those names. */
   private final List<byte[]> spellings = new ArrayList<>();
 
@@ -31,6 +34,9 @@ final class TakenMeasurements {
 
   /** What is wrong with that of a line which is otherwise good, if anything. */
   @Nullable String fault(String measurement) {
+    if (measurement.equals(latest)) {
+      return null;
+    }
     String name = Measurements.nameOf(measurement);
     if (tookTooManyToList() || names.contains(name)) {
       return null;
@@ -44,6 +50,10 @@ final class TakenMeasurements {
 
   /** Takes one that has no fault. */
   void take(String measurement) {
+    if (measurement.equals(latest)) {
+      return;
+    }
+    latest = measurement;
     String name = Measurements.nameOf(measurement);
     if (!tookTooManyToList() && !names.contains(name)) {
       names.add(name);
