@@ -27,7 +27,7 @@ func main() {
 		*api.NewReading("crane", "2027-01-05T07:00:00.125Z", 53.5461237, 9.9661234, 33554433.25),
 		*api.NewReading("barge", "2027-01-05T07:01:00Z", 53.54, 9.97, 0.5),
 	}
-	fmt.Println("accepted", must(node.Write(c, "load").Reading(rows).Execute()).Accepted)
+	fmt.Println("accepted", must(node.Write(c, "load").Reading(rows).Execute()).GetAccepted())
 
 	window := must(node.Aggregate(c, "load").Execute()).Windows[0]
 	fmt.Printf("sum %.2f max %.2f\n", window.Sum, window.GetMax())

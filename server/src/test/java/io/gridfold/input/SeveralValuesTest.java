@@ -100,15 +100,14 @@ class SeveralValuesTest {
   }
 
   @Test
-  void aloneADatasetPrefersTheColumnValueToItsOwnName() throws IOException {
-    assertEquals("1", read(CSV, HEAD + ROW + "1,2,3\n", "speed"));
-    assertEquals("2", read(CSV, HEAD.replace("soc", "value") + ROW + "fast,2,3\n", "speed"));
+  void aloneADatasetReadsItsOwnNameOnlyWithMissingAndNeverBesideValue() throws IOException {
+    assertEquals("1", read(CSV, HEAD + ROW + "1,2,3\n", "speed", "missing=fail"));
+    assertRefused("value=NAME", NDJSON, OBJECT + "\"bus\":17}", "bus");
+    String both = OBJECT + "\"bus\":17,\"value\":5}\n";
+    assertEquals("5", read(NDJSON, both, "bus"));
+    assertRefused("two keys", NDJSON, both, "bus", "missing=skip");
     assertEquals(
-        "2 2",
-        read(
-            NDJSON,
-            OBJECT + "\"speed\":\"x\",\"value\":2}\n" + OBJECT + "\"value\":2,\"speed\":1}\n",
-            "speed"));
+        "5", read(NDJSON, both + OBJECT + "\"bus\":17}", "bus", "missing=skip", "value=value"));
     assertEquals("7", read(CSV, HEAD + ROW + "1,2,3\n", "speed", "constant=7"));
   }
 

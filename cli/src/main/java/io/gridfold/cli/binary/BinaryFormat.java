@@ -6,7 +6,10 @@ import io.gridfold.input.text.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +54,16 @@ public final class BinaryFormat {
         wanted -> {
           var avro = new AvroDecoder(wanted);
           SchemaRegistry.Lookup schemas = registry.lookup();
-          return (record, out) ->
-              avro.write(
-                  schemas.of(SchemaRegistry.id(record)), record, SchemaRegistry.PREFIX_BYTES, out);
+          Set<Schema> checked = Collections.newSetFromMap(new IdentityHashMap<>());
+          return (record, out) -> {
+            Schema schema = schemas.of(SchemaRegistry.id(record));
+            // A value that a later schema has renamed must not be taken for 0.
+            if (wanted.takesZeros() && !checked.contains(schema)) {
+              wanted.requireIn(new Shape.OfAvro(schema));
+              checked.add(schema);
+            }
+            avro.write(schema, record, SchemaRegistry.PREFIX_BYTES, out);
+          };
         });
   }
 
@@ -61,7 +71,7 @@ public final class BinaryFormat {
   public void check(InputOptions options) {
     options.requireSuit(InputFormat.JSON);
     if (shape != null) {
-      options.all().forEach(own -> new WantedNames(own).requireIn(shape));
+      new WantedNames(options).requireIn(shape);
     }
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ final class ProtobufCheck {
       CodedInputStream in, @Nullable MessageLayout layout, int depth, int endTag)
       throws IOException {
     Decoder.requireShallow(depth);
+    var seen = new BitSet();
     for (int tag = in.readTag(); tag != endTag; tag = in.readTag()) {
       int wireType = WireFormat.getTagWireType(tag);
       int number = WireFormat.getTagFieldNumber(tag);
@@ -60,6 +62,9 @@ final class ProtobufCheck {
         throw new InvalidProtocolBufferException("a group has only one of its ends");
       }
       MessageLayout.Slot slot = layout == null ? null : layout.find(number);
+      if (slot != null && slot.isWanted && !slot.isRepeated) {
+        requireFirst(slot, seen);
+      }
       if (slot != null && wireType != slot.type.getWireType()) {
         checkPacked(in, slot, wireType);
       } else if (wireType == WireFormat.WIRETYPE_START_GROUP) {
@@ -72,6 +77,17 @@ final class ProtobufCheck {
         in.skipField(tag);
       }
     }
+  }
+
+  /** Protobuf's own readers merge messages that were joined, into a reading that never was. */
+  private static void requireFirst(MessageLayout.Slot slot, BitSet seen) throws IOException {
+    if (seen.get(slot.index)) {
+      throw new InvalidProtocolBufferException(
+          "its field "
+              + slot.field.getFullName()
+              + " comes twice, as in messages that were joined");
+    }
+    seen.set(slot.index);
   }
 
   /** Protobuf's own readers pass over a field of another type, so a plain number would be 0. */

@@ -11,7 +11,6 @@ import com.google.protobuf.WireFormat;
 import io.gridfold.cli.binary.MessageLayout.Slot;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.Times;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -47,7 +46,7 @@ final class ProtobufDecoder implements Decoder {
    *
    * @param rest the message from that field's first value on
    */
-  private record Found(Span last, Span rest, boolean isSeveral) {}
+  private record Found(Span last, Span rest) {}
 
   private interface Visitor {
     void visit(Slot slot, int tagAt, Span value) throws IOException;
@@ -128,11 +127,6 @@ final class ProtobufDecoder implements Decoder {
       out.writeNull();
     } else if (field == null || !slot.isMessage) {
       Scalars.write(scalar(slot, field == null ? zero(slot) : field.last), out);
-    } else if (field.isSeveral) {
-      // The parts of a message are merged, which is what joining their bytes does.
-      var joined = new ByteArrayOutputStream();
-      eachValue(layout, slot, field, part -> joined.write(part.bytes, part.from, part.length()));
-      writeMessage(slot.inner(), new Span(joined.toByteArray(), 0, joined.size()), out);
     } else {
       writeMessage(slot.inner(), field.last, out);
     }
@@ -175,8 +169,8 @@ final class ProtobufDecoder implements Decoder {
           Found before = found[slot.index];
           found[slot.index] =
               before == null
-                  ? new Found(value, new Span(message.bytes, tagAt, message.until), false)
-                  : new Found(value, before.rest, true);
+                  ? new Found(value, new Span(message.bytes, tagAt, message.until))
+                  : new Found(value, before.rest);
         });
     return found;
   }

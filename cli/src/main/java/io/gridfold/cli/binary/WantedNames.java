@@ -6,6 +6,7 @@ import static io.gridfold.input.text.BadInputException.quote;
 import io.gridfold.input.row.ColumnNames;
 import io.gridfold.input.row.Field;
 import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.row.Missing;
 import io.gridfold.input.text.BadInputException;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,12 +55,17 @@ final class WantedNames {
         || (names.isGiven(field) && dotted(names.wanted(field)).endsWith(dotted(name)));
   }
 
+  boolean takesZeros() {
+    return options.missing == Missing.ZERO;
+  }
+
   private static String dotted(String path) {
     return "." + path.toLowerCase(Locale.ROOT) + ".";
   }
 
   /** Throws {@link BadInputException} unless a record of this shape can have each named field. */
   void requireIn(Shape record) {
+    options.further.forEach(own -> new WantedNames(own).requireIn(record));
     List<Shape> rows =
         options.rows == null
             ? Stream.concat(Stream.of(record), record.elements()).toList()

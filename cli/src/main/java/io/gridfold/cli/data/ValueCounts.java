@@ -42,16 +42,19 @@ public final class ValueCounts {
         ? ""
         : "no row had a value for "
             + lacking.stream().map(datasets::get).collect(Collectors.joining(" or "))
-            + (zeros[lacking.getFirst()] > 0 ? ", so each was taken for 0" : "")
             + ". If the input has one, name it with --value";
   }
 
-  /** For the end of a summary: how many rows gave each dataset no reading, if any. */
+  /** For the end of a summary: how many rows had no value for each dataset, if any. */
   public synchronized String note() {
     return IntStream.range(0, values.length)
-        .filter(at -> missing[at] > 0)
+        .filter(at -> missing[at] + zeros[at] > 0)
         .mapToObj(at ->
-            "; " + Progress.count(missing[at], "row") + " had no value for " + datasets.get(at))
+            "; "
+                + Progress.count(missing[at] + zeros[at], "row")
+                + " had no value for "
+                + datasets.get(at)
+                + (zeros[at] > 0 ? " and got 0" : ""))
         .collect(Collectors.joining());
   }
 }

@@ -5,9 +5,9 @@ import java.io.IOException;
 
 /**
  * Tells a run with the wrong options from one that meets some bad records. While nine records in
- * ten are bad, or every reading has expired, as with a wrong unit of time, the run commits nothing,
- * so a corrected run reads them again. That goes for the whole run, and for a long stretch of its
- * latest records. One thread uses it.
+ * ten are bad, or no record has had a value, or every reading has expired, as with a wrong unit of
+ * time, the run commits nothing, so a corrected run reads them again. That goes for the whole run,
+ * and for a long stretch of its latest records. One thread uses it.
  */
 final class BadRecordRatio {
   /** Fewer do not hold up a group that has worked before. */
@@ -22,6 +22,7 @@ final class BadRecordRatio {
   private long good;
   private long bad;
   private long expired;
+  private long valueless;
   private String firstCause = "";
 
   /** The latest records, as far back as nine in ten of them are bad. */
@@ -54,6 +55,11 @@ final class BadRecordRatio {
     thinOutStretch();
   }
 
+  /** Counts a record that {@code missing=skip} has passed over. */
+  void valueless() {
+    valueless++;
+  }
+
   void bad(String cause) {
     firstCause = bad++ == 0 ? cause : firstCause;
     causeOfStretch = badInStretch++ == 0 ? cause : causeOfStretch;
@@ -70,6 +76,7 @@ final class BadRecordRatio {
     int least = groupHasRead ? FEW : 1;
     return !keepsGoing
         && (hasTurnedBad()
+            || (hasHadNoValue() && valueless >= (groupHasRead ? ENOUGH_WHEN_IDLE : 1))
             || hasTurnedExpired()
             || (isMostlyBad() ? bad >= least : good == 0 && expired >= least));
   }
@@ -92,6 +99,12 @@ final class BadRecordRatio {
   IOException failure() {
     if (hasTurnedBad()) {
       return failure(badInStretch, othersInStretch, causeOfStretch);
+    }
+    if (hasHadNoValue() && valueless > bad) {
+      return new IOException(
+          ("stopped without committing, since none of %s had a value. Correct --value and run it"
+                  + " again, or give --keep-going if they have none")
+              .formatted(Progress.count(valueless, "record")));
     }
     if (!isMostlyBad()) {
       return new IOException(
@@ -119,6 +132,10 @@ final class BadRecordRatio {
   /** Whether enough records were read to show that the options are right. */
   boolean hasWorked() {
     return !isMostlyBad();
+  }
+
+  private boolean hasHadNoValue() {
+    return good + expired == 0;
   }
 
   private boolean hasTurnedExpired() {

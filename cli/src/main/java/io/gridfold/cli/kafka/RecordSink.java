@@ -123,6 +123,9 @@ final class RecordSink {
 
   /** Says where the bad records are, and how much was stored. */
   void summarize() {
+    if (!values.fault().isEmpty()) {
+      Progress.say("warning: " + values.fault());
+    }
     if (badRecords > 0) {
       Progress.say("The bad records are kept in " + deadLetters.file() + ".");
     }
@@ -152,6 +155,9 @@ final class RecordSink {
       }
     }
     if (badRows == 0) {
+      if (goodRows == 0 && parsed.goodRows() > 0) {
+        badRatio.valueless();
+      }
       return;
     }
     String cause =

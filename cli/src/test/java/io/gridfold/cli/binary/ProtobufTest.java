@@ -76,11 +76,16 @@ class ProtobufTest {
   }
 
   @Test
-  void laterPartsOfAMessageAreMergedIntoIt() throws IOException {
-    byte[] both = joined(named("protobuf-report"), named("protobuf-later"));
-    assertTrue(read(of("Report"), REPORT + "value=litres", both).endsWith(",48.1,-0.0001,40"));
-    assertTrue(read(of("Report"), REPORT + "value=temp", both).endsWith(",21.5"));
-    assertBad("value", read(of("Report"), REPORT, both));
+  void joinedMessagesAreBadAndTheLastOfAOneofCounts() throws IOException {
+    assertBad(
+        "comes twice",
+        read(of("Car"), CAR, joined(named("protobuf-greenwich"), named("protobuf-car"))));
+    assertBad(
+        "comes twice",
+        read(of("Report"), REPORT, joined(named("protobuf-report"), named("protobuf-later"))));
+    byte[] litresLast = joined(named("protobuf-report"), hex("4028"));
+    assertTrue(read(of("Report"), REPORT + "value=litres", litresLast).endsWith(",40"));
+    assertBad("value", read(of("Report"), REPORT, litresLast));
   }
 
   @Test
@@ -124,7 +129,7 @@ class ProtobufTest {
   void damagedRecordsAreReadAsTheLibraryReadsThem() throws IOException {
     Descriptor type = DescriptorSet.find(Records.file("fleet.desc"), "fleet.Report");
     BinaryFormat format = of("Report");
-    byte[] whole = joined(named("protobuf-later"), named("protobuf-report"));
+    byte[] whole = named("protobuf-report");
     var random = new Random(1);
     int compared = 0;
     for (int round = 0; round < 5000; round++) {
@@ -134,7 +139,7 @@ class ProtobufTest {
       String read = read(format, options, Records.KINDS, damaged);
       try {
         byte[] tidied = DynamicMessage.parseFrom(type, damaged).toByteArray();
-        if (!read.contains("another type")) {
+        if (!read.contains("another type") && !read.contains("comes twice")) {
           assertEquals(read(format, options, Records.KINDS, tidied), read);
           compared++;
         }

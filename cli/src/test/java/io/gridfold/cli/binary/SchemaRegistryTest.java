@@ -64,6 +64,17 @@ class SchemaRegistryTest {
   }
 
   @Test
+  void aValueThatASchemaLacksIsMissingButNeverZero() throws IOException {
+    String renamed = Files.readString(Records.file("car.avsc")).replace("speed", "kmh");
+    stub.put("/schemas/ids/8", Map.of("schema", renamed));
+    BinaryFormat format = format(null, _ -> {});
+    byte[] record = withId(8, named("avro-car"));
+    assertBad("no field \"speed\"", read(format, CAR + " missing=zero", record));
+    assertEquals("", read(format, CAR + " missing=skip", record));
+    assertTrue(read(format, CAR + " missing=zero", withId(7, named("avro-null"))).endsWith(",0"));
+  }
+
+  @Test
   void referencesAreFollowed() throws IOException {
     var place = Map.of("name", "Place", "subject", "a place", "version", 2);
     var fix = Map.of("name", "Fix", "subject", "fix", "version", 1);

@@ -78,6 +78,8 @@ public class FleetFeedsIT {
             .succeeded()
             .startsWith("Checked 20,010"));
     load("--dataset rare,usual " + file, "").succeeded();
+    load("--dataset late --value rare --missing zero " + file, "").succeeded();
+    assertEquals("30000 20", totals("late", ""));
     assertEquals(List.of("10 20", "20000 20000"), List.of(totals("rare", ""), totals("usual", "")));
   }
 
@@ -104,6 +106,7 @@ public class FleetFeedsIT {
       assertEquals(1, result.status(), result.err());
       assertTrue(result.err().contains("no row had a value for"), result.err());
     }
+    new Trucks(cluster).assertMissing("four");
     assertEquals(2, load("--dataset one,one -", "").status());
   }
 

@@ -192,12 +192,24 @@ class KafkaFormatsIT extends KafkaFixture {
     ProcessBuilder ingest = ofList("sparse", "often,seldom", "--value=value,rare");
     Gridfold.Result first = Gridfold.run(ingest, "");
     first.succeeded();
-    assertTrue(first.err().contains("no row had a value for seldom"), first.err());
+    assertTrue(first.err().contains("10,000 records, no row had a value for seldom"), first.err());
     send("sparse", List.of(Samples.json(1).replace("}", ",\"rare\":7}").getBytes(UTF_8)));
     Gridfold.run(ingest, "").succeeded();
     Samples.assertHolds(10_000, live, 0, "often");
     assertEquals(1, readings("seldom").size());
     assertEquals(10_001, committed(group("often,seldom")));
+  }
+
+  @Test
+  void aRunThatFindsNoValueAtAllCommitsNothing() throws Exception {
+    createTopic("misnamed");
+    send("misnamed", 0, 20);
+    assertFails(
+        "none of 20 records had a value",
+        Gridfold.run(ofList("misnamed", "p,q", "--value=x,y"), ""));
+    assertEquals(0, committed(group("p,q")));
+    Gridfold.run(ofList("misnamed", "p,q", "--value=value,value"), "").succeeded();
+    Samples.assertHolds(20, live, 0, "q");
   }
 
   @Test

@@ -49,7 +49,7 @@ final class ShareWrites {
     }
     throw new HttpError(
         HttpError.Code.UNAVAILABLE,
-        "some shares may be stored, so send the request again, which counts once. That of "
+        "some shares may be stored, and count once if they are sent again. That of "
             + failed.getFirst().dataset
             + " failed: "
             + errors.getFirst().getMessage());

@@ -88,11 +88,14 @@ public final class ColumnNames {
       field.aliases.forEach(alias -> matches.putIfAbsent(alias, new Match(0, 0, field.bit())));
     }
     if (!valueAlias.isEmpty() && !isGiven(Field.VALUE)) {
-      matches.putIfAbsent(fold(valueAlias), new Match(0, 0, Field.VALUE.bit()));
+      matches.putIfAbsent(fold(valueAlias), new Match(0, Field.VALUE.bit(), 0));
     }
   }
 
-  /** The names that a write's parameters give. The dataset's own, if any, may hold the value. */
+  /**
+   * The names that a write's parameters give. With {@code missing=}, the dataset's own is as good
+   * as "value". Without it, a key of that name is as likely an id.
+   */
   static ColumnNames of(Map<String, String> parameters, Tags tags, String dataset) {
     var given = new EnumMap<Field, String>(Field.class);
     for (Field field : Field.ALL) {
@@ -132,7 +135,10 @@ public final class ColumnNames {
       throw new BadInputException("give position=, or lat= and lon=, not both");
     }
     return new ColumnNames(
-        given, optionalTags, tags, parameters.containsKey("constant") ? "" : dataset);
+        given,
+        optionalTags,
+        tags,
+        parameters.containsKey("missing") && !parameters.containsKey("constant") ? dataset : "");
   }
 
   /** Says whether the text lists several names, and no more than there are such fields. */

@@ -31,7 +31,7 @@ class DroppedTagsTest {
     }
     json("tag.heading=gsp.bearing", "\"gps\": {\"bearing\": 0}").refused(400, "question mark");
     assertEquals(200, json("tag.heading=bearing", "\"bearing\": null").status());
-    String line = "m,id=a lat=1,lon=2,speed=3,bearing=4i 1767600000000000000";
+    String line = "speed,id=a lat=1,lon=2,speed=3,bearing=4i 1767600000000000000";
     String path = "/api/v2/write?bucket=speed&tag.heading=";
     node.send("POST", path + "course", line).refused(400, "no tag or field is named");
     assertEquals(204, node.send("POST", path + "course?", line).status());

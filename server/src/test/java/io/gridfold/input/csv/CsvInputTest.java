@@ -79,7 +79,7 @@ class CsvInputTest {
 
   @Test
   void aHeaderThatCannotBeUsedNamesTheOption() {
-    assertRefused(2, "value=NAME", CSV, "Title\nsensor,time,lat,lon,kmh\n" + ROW);
+    assertRefused(2, "value=NAME", CSV, "Title\nsensor,time,lat,lon,speed\n" + ROW);
     assertRefused(1, "columns=", CSV, ROW);
     assertRefused(1, "lon=NAME", CSV, "sensor,time,lat,lng,longitude,value\n");
     assertRefused(1, "constant=", CSV, HEAD + ROW, "constant=1");

@@ -81,7 +81,7 @@ class JsonInputTest {
           {"not 7.0", ROW.replace(":7", ":7.0")},
           {"not null", ROW.replace("47.5", "null")},
           {"object or array", ROW.replace("47.5", "[47.5]")},
-          {"value=NAME", ROW.replace("value", "kmh")},
+          {"value=NAME", ROW.replace("value", "speed")},
           {"two keys", ROW.replace("}", ",\"lat\":1}")},
           {"not valid text", ROW.replace(":7", ":\"\\ud800\"")},
           {"JSON object", "[1]"},
