@@ -77,14 +77,19 @@ test_module() {
   on_build --projects "$module" surefire:test "-Dtest=$classes" "${@:3}"
 }
 
-# Starts that as a step for each module.
-start_unit_tests() {
+# Starts that as a step for each of the clients' modules. Their tests have time-outs of seconds.
+start_client_tests() {
   local module
-  step sim on_idle_cores test_module sim "$@"
-  step server test_module server "$@"
-  for module in cli bench chaos client; do
+  for module in bench chaos client; do
     step "$module" test_module "$module" "$@" -Dtest.forks=2
   done
+}
+
+# The same for the other modules, which fill the machine.
+start_heavy_tests() {
+  step sim on_idle_cores test_module sim "$@"
+  step server test_module server "$@"
+  step cli test_module cli "$@" -Dtest.forks=2
 }
 
 # Runs the tests that start real nodes. Any arguments go to Maven.

@@ -17,6 +17,7 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>journal/**</include>
+        <include>known-issues/README.md</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
