@@ -25,10 +25,10 @@ final class HeldNeighbourTest {
     // The horizon's fall gives the earlier times a tile of their own.
     for (long millis : new long[] {60_000, 0}) {
       scene.dataset.retain(millis);
-      var set =
-          Client.naming(scene.nodes().getFirst().service().orElseThrow()).setRetention("d", millis);
-      assertTrue(scene.world.runUntil(set::isDone, 5 * SECONDS));
-      set.join();
+      // A node that had not heard of the write names too early a cut, and asks for a resend.
+      if (!setsRetention(millis)) {
+        assertTrue(setsRetention(millis));
+      }
     }
     long earlierMillis = scene.world.nowMillis() - 70_000;
     scene.awaitTrim();
@@ -46,6 +46,13 @@ final class HeldNeighbourTest {
     scene.world.runFor(6 * SECONDS);
     assertEquals(Collections.nCopies(5, false), held);
     assertEquals(Collections.nCopies(5, true), other);
+  }
+
+  private boolean setsRetention(long millis) {
+    var set =
+        Client.naming(scene.nodes().getFirst().service().orElseThrow()).setRetention("d", millis);
+    assertTrue(scene.world.runUntil(set::isDone, 5 * SECONDS));
+    return !set.isCompletedExceptionally();
   }
 
   private void loseAWrite() {

@@ -13,6 +13,7 @@ import io.gridfold.input.text.TagsJson;
 import io.gridfold.reading.Hours;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -211,7 +212,14 @@ public final class RestoreCommand implements Callable<Integer> {
     String query = retention.isForever() ? "" : "?retention=" + retention.millis() + "ms";
     String path = tags == null ? Query.of(dataset).datasetPath() : Query.of(dataset).path("tags");
     String body = tags == null ? null : TagsJson.write(tags).toString();
-    persist(() -> client.request("PUT", path + query, body));
+    try {
+      persist(() -> client.request("PUT", path + query, body));
+    } catch (GridfoldException e) {
+      // A lasting 409 means another retention, which requireRetentions names for every dataset.
+      if (e.status() != HttpURLConnection.HTTP_CONFLICT || e.isTransient()) {
+        throw e;
+      }
+    }
   }
 
   /** Setting a retention now could drop the readings of a feed that made the dataset first. */

@@ -1,6 +1,7 @@
 package io.gridfold.cli.data;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -48,7 +49,9 @@ class InterruptedRestoreIT {
       assertTrue(horizonMillis > System.currentTimeMillis() - 2 * RETENTION_MILLIS);
 
       Gridfold.run("restore", file, "--merge", "--url", cluster.urls()).succeeded();
-      client.request("PUT", "/v1/datasets/city?retention=1d", null);
+      assertThrows(
+          GridfoldException.class,
+          () -> client.request("PUT", "/v1/datasets/city?retention=1d", null));
       assertEquals(Map.of("city", new Retention(RETENTION_MILLIS)), Retention.ofAll(client));
     } finally {
       proxy.stop(0);
@@ -225,7 +228,11 @@ class InterruptedRestoreIT {
         reply(exchange, 200, "{}");
       }
     } catch (GridfoldException e) {
-      reply(exchange, e.status(), "{\"error\":{\"message\":\"" + e.getMessage() + "\"}}");
+      String code = e.status() == 409 && !e.isTransient() ? "conflict" : "other";
+      reply(
+          exchange,
+          e.status(),
+          "{\"error\":{\"code\":\"%s\",\"message\":\"%s\"}}".formatted(code, e.getMessage()));
     }
   }
 

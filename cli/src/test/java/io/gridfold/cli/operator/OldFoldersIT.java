@@ -179,6 +179,8 @@ class OldFoldersIT {
       String founders = "--founders=node-0=" + nodes.address(0);
       nodes.start(0, "node-0", "node-0", "--cluster=fixture", founders);
       nodes.start(1, "node-1", "node-1", "--cluster=fixture", "--seed=" + nodes.address(0));
+      nodes.awaitUnready(0, "If it has not, create the empty file ledger/trusted");
+      Files.createFile(dir.resolve("copy/node-0/ledger/trusted"));
       nodes.awaitUnready(0, "Restart it with --seed and the addresses of one or two of [node-1 at");
       nodes.awaitUnready(1, "to grow with, as in `--seed " + nodes.address(1));
       assertEquals(503, nodes.send(0, "GET", "/v1/datasets/speed/aggregate", "").statusCode());
