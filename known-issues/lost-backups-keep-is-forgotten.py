@@ -16,7 +16,9 @@ def trial() -> Verdict:
     for folder in () if CONTROL else ("manifests", "copies"):
         (repository / folder / "00000002.json.gz").unlink()
     said = attempt(node, "backup", "--to", repository, "--give-up")
-    return "--keep is not given" not in said, f"a backup with no --keep said: {said}"
+    objects = len(list(repository.rglob("*.rows")))
+    saved = (repository / "manifests/00000003.json.gz").exists()
+    return "--keep is not given" not in said or saved or objects == 0, f"{objects} objects are left, and a backup with no --keep said: {said}"
 
 
 run(trial)

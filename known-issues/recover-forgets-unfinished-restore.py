@@ -40,9 +40,9 @@ def trial() -> Verdict:
             folders.append(stop_and_copy(node)[node])
         status = subprocess.run([GRIDFOLD, "recover", *folders, "--output", file, "--yes"]).returncode
     fresh = lone(3)
-    attempt(fresh, "restore", file)
-    if fresh.query("x").status == 404:
-        raise NoTrial("the file was not restored")
+    said = attempt(fresh, "restore", file)
+    if "Restored " not in said:
+        raise NoTrial(f"the file was not restored: {said}")
     found = count(fresh, "x")
     return found not in (None, due), f"{due} readings are due; saving exited with {status}, and the restored dataset answers with {found}"
 

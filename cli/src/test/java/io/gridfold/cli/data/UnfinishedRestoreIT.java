@@ -111,6 +111,25 @@ class UnfinishedRestoreIT {
   }
 
   @Test
+  void aNewRepositoryKeepsTheMarksUntilTheClusterHasTheReadings() throws Exception {
+    Path object = secondObject();
+    Path away = Files.move(object, dir.resolve("away"));
+    Path own = dir.resolve("own");
+    try (var next = TestCluster.start(dir.resolve("new"), 1)) {
+      assertEquals(1, Gridfold.run("restore", repository, "--url", next.urls()).status());
+      Gridfold.run("backup", "--to", own, "--url", next.urls()).succeeded();
+      assertLeavesMarks("restore", own, "--as=half", "--url", cluster.urls());
+      assertRefuses(cluster, "half");
+
+      Files.move(away, object);
+      Gridfold.run("restore", repository, "--merge", "--url", next.urls()).succeeded();
+      Gridfold.run("backup", "--to", own, "--url", next.urls()).succeeded();
+      Gridfold.run("restore", own, "--as=whole", "--url", cluster.urls()).succeeded();
+      assertEquals(3, cluster.totals(0, "whole").get("count").asInt());
+    }
+  }
+
+  @Test
   void aMergeFailsWhileALostBackupsMarksRemainAndASalvageEndsThem() throws Exception {
     cluster.write(0, "speed", Samples.csv(0, 1));
     Gridfold.run("backup", "--to", repository, "--full", "--url", cluster.urls()).succeeded();

@@ -13,8 +13,10 @@ import io.gridfold.cli.fixture.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -353,6 +355,47 @@ class RepositoryIT {
     deleteDatasets();
     ok(backup(one, folder, "--keep=forever", "--purge=speed", "--yes"));
     assertFails("--series must name", restore(folder, "--series=" + series));
+  }
+
+  @Test
+  void theNewestClustersTagsWinAndOlderOnesThatDoNotFitCanBeHad() throws Exception {
+    String header = "sensor,time,lat,lon,value,class,heading,bearing\n";
+    String reading = "a,2016-05-30T03:00:00Z,1,2,";
+    String tags = "{\"class\": [\"car\", \"truck\"], \"%s\": \"angle\"}";
+    change(three, "PUT", "/v1/datasets/speed/tags", tags.formatted("heading"));
+    three.write(0, "speed", header + reading + "3,car,10,\n" + reading + "4,car,20,\n");
+    change(one, "PUT", "/v1/datasets/speed/tags", tags.formatted("bearing"));
+    one.write(0, "speed", header + reading + "3,truck,,30\n");
+    String folder = joinedBackups(Files.createDirectory(dir.resolve("retagged")));
+    String series = ok(restore(folder, "--as=both")).replaceAll("(?s).*--series (\\S+).*", "$1");
+    assertEquals(
+        List.of("3,truck,30", "4,car,", "value,class,bearing"),
+        export(one, "both").stream().map(line -> line.split(",", 5)[4]).toList());
+    ok(restore(folder, "--series=" + series, "--as=older"));
+    assertEquals(export(three, "speed"), export(one, "older"));
+  }
+
+  /** A repository as 0.5.1 left it after a backup of each cluster, the lone node's last. */
+  private static String joinedBackups(Path parent) throws Exception {
+    var joined = new FolderStore(parent.resolve("joined"));
+    var series = new ArrayList<Series>();
+    for (TestCluster cluster : List.of(three, one)) {
+      Path own = parent.resolve("cluster" + series.size());
+      ok(backup(cluster, own.toString()));
+      var store = new FolderStore(own);
+      series.addAll(new Repository(store).findNewest(_ -> {}).series());
+      for (String key : store.list("readings").keySet()) {
+        joined.putIfAbsent(key, store.read(key, 0, Integer.MAX_VALUE));
+      }
+    }
+    Sighting last = series.getLast().source();
+    String now = Instant.now().toString();
+    new Repository(joined)
+        .commit(
+            new Manifest(
+                2, 2, last.cluster(), last.at().cut(), last.at().writer(), now, 0, series, "", Set.of()),
+            List.of());
+    return parent.resolve("joined").toString();
   }
 
   @Test
