@@ -26,7 +26,7 @@ Each guess had two histories that look alike, so each better detector only moved
 | c | A damaged object's hour is fetched again, but only `--give-up` drops the object | the counting in `Mending` | "fetched again, though some are gone" |
 | d | Only `--series` loads a deleted series | the exception for copies | the mixed copy |
 | e | A restore exits with 1 while one of its datasets refuses any time | | the merge that exited with 0 |
-| f | With no horizon to go by, the nodes' agreed time confirms the date | | readings that outlive their keep |
+| f | With no horizon to go by, the nodes' agreed time confirms the date, [at two backups in a row](checking-the-tests-of-backups-and-commands.md#one-fault-two-clocks-that-are-one) | | readings that outlive their keep |
 
 The commands lost about 400 lines, with `--salvage`, `--give-up` and the S3 fixes below counted in.
 

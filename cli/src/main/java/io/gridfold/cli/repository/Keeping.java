@@ -12,7 +12,7 @@ import java.util.Set;
  * @param keepMillis 0 if none was given
  * @param purged the ids of the series that go whatever their age
  * @param nowMillis by this machine's clock
- * @param agreedMillis by the nodes' clocks, or 0 if they do not agree
+ * @param agreedMillis a time that the nodes' clocks show to have passed, or 0 if they do not agree
  */
 record Keeping(long keepMillis, Set<String> purged, long nowMillis, long agreedMillis) {
   Keeping with(long otherKeepMillis) {

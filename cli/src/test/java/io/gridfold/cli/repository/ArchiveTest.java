@@ -110,7 +110,26 @@ class ArchiveTest extends BackupRig {
     cluster.delete("speed");
     cluster.pass(1_000);
     backUp(400);
+    backUp(400);
     assertEquals(Set.of(old), kept());
+  }
+
+  /** This machine's clock is ahead throughout, as it is when a lone node shares it. */
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void norByAllClocksUntilASecondBackupAgrees(boolean deletes, boolean comesBack) throws IOException {
+    archive();
+    if (deletes) {
+      cluster.delete("speed");
+    } else {
+      cluster.retain("speed", 0);
+    }
+    cluster.pass(350);
+    backUp(400);
+    assertEquals(Set.of(old, recent), kept());
+    cluster.pass(comesBack ? -350 : 0);
+    backUp(400);
+    assertEquals(comesBack ? Set.of(old, recent) : Set.of(recent), kept());
   }
 
   @ParameterizedTest

@@ -46,6 +46,7 @@ class BackupModelTest extends BackupRig {
    */
   private record Saved(
       int number,
+      long atMillis,
       List<Long> history,
       Set<Long> lives,
       Map<Copy, Set<String>> kept,
@@ -329,7 +330,7 @@ class BackupModelTest extends BackupRig {
         one ->
             !held.containsKey(one)
                 && (purged.test(one)
-                    || !isInKeep(one)
+                    || isProvenOld(one)
                     || !(before.contains(one) || fetched.contains(one))),
         "a backup has no more than its cluster, and what the keep covers of the last one");
     assertNone(
@@ -350,7 +351,7 @@ class BackupModelTest extends BackupRig {
             .filter(cluster::has)
             .map(cluster::lifeOf)
             .collect(Collectors.toSet());
-    backups.add(new Saved(manifest.number(), cluster.history(), living, kept, restorable));
+    backups.add(new Saved(manifest.number(), cluster.nowMillis, cluster.history(), living, kept, restorable));
   }
 
   /** As a run sees them. */
@@ -380,6 +381,15 @@ class BackupModelTest extends BackupRig {
 
   private boolean isInKeep(Copy copy) {
     return keepDays > 0 && copy.reading.timeMillis() >= ago(keepDays);
+  }
+
+  /** With no horizon to show the time, the backup before must have found it too old as well. */
+  private boolean isProvenOld(Copy copy) {
+    boolean hasHorizon =
+        cluster.catalog().datasets().stream().anyMatch(one -> one.retentionMillis() > 0);
+    long lagMillis =
+        hasHorizon || backups.isEmpty() ? 0 : cluster.nowMillis - backups.getLast().atMillis;
+    return keepDays == 0 || copy.reading.timeMillis() < ago(keepDays) - lagMillis;
   }
 
   private long ago(long days) {
