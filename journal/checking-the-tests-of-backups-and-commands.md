@@ -35,7 +35,8 @@ The fix would also have let `norByTheClustersAlone` pass with no look at the com
 | `OpenBackupBugsTest` | Each case is now a refusal or a passing test. A salvage with no notes still lacks its tags, and says so |
 | `oneBackupFindsAllDamageInALargeRepository`, `reading-expires-between-backups` | They ask for less, since both became stated limits |
 | `RepositoryIT`'s two tests of joined tags | **Weaker.** They moved to a rig with a loader of its own, so nothing ran the command on such tags |
-| `UnfinishedRestoreIT.aFeedsDatasetIsMarkedTooAndOnlyThatBackupEndsIt` | **Weaker, and not listed as such.** It no longer backed a half-restored dataset up to a repository |
+| `UnfinishedRestoreIT.aFeedsDatasetIsMarkedTooAndOnlyThatBackupEndsIt` | **Weaker, and not listed as such.** It no longer showed that a later backup of a half-restored dataset ends its marks |
+| `UnfinishedRestoreIT.aResumedRestoreClosesNothingAgainAndHoldsUpNoImport` | It failed, since its file begins as an export does. It now asserts that refusal, and that `--drop-tags` loads the file during the restore (as `import-waits-for-another-datasets-restore` now does) |
 | `lost-backups-keep-is-forgotten`, `recover-forgets-unfinished-restore` | **Weaker.** One looked only at a message, and the other passed a restore that failed for any cause. Both now check the outcome |
 | `AdminCommandsTest`, `FrozenLeaderTest`, `CalendarTest`, `HorizonAudit` | As strict or stricter. Two held-up deletions lost their 5 s of grace |
 | `QuantityClaimsTest`, `QuantityTest` | The cases of learning are gone with it. Those of races, deletions and restores are in `MeasurementsTest` |
@@ -56,7 +57,7 @@ Each was seen to fail on a scratch copy with this change.
 | the peers' protocol has 0.5.1's version | new: `PreambleTest` |
 | commands accept older nodes | new: `OlderNodesIT` |
 | a restore does not name the series whose tags do not fit | back again, on a joined repository: `RepositoryIT.theNewestClustersTagsWinAndOlderOnesThatDoNotFitCanBeHad` |
-| a repository forgets a dataset's unrestored times | new: `UnfinishedRestoreIT.aNewRepositoryKeepsTheMarksUntilTheClusterHasTheReadings` |
+| a repository forgets a dataset's unrestored times | new: `UnfinishedRestoreIT.aNewRepositoryKeepsTheMarksUntilTheClusterHasTheReadings`, and an older test |
 | a write in a deletion's own entry is acknowledged | new: `AdminCommandsTest.aCommandTakesNoReadingOfAWriteThatRacesIt`, and two older tests |
 
 ## Wrong guesses

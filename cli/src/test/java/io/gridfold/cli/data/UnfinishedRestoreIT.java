@@ -210,7 +210,11 @@ class UnfinishedRestoreIT {
         Files.writeString(
             dir.resolve("own.csv"),
             "sensor,time,lat,lon,value,heading\nz,2020-01-02T00:00:00.000Z,48.5,11.4,1,5\n");
-    Gridfold.run("import", "--dataset=plain", file, "--url", cluster.urls()).succeeded();
+    var refused = Gridfold.run("import", "--dataset=plain", file, "--url", cluster.urls());
+    assertEquals(1, refused.status());
+    assertTrue(refused.err().contains("give --drop-tags"), refused.err());
+    Gridfold.run("import", "--dataset=plain", "--drop-tags", file, "--url", cluster.urls())
+        .succeeded();
     assertEquals(1, cluster.totals(0, "plain").get("count").asInt());
   }
 
