@@ -18,7 +18,7 @@ def trial() -> Verdict:
     said = attempt(node, "backup", "--to", repository, "--give-up")
     objects = len(list(repository.rglob("*.rows")))
     saved = (repository / "manifests/00000003.json.gz").exists()
-    return "--keep is not given" not in said or saved or objects == 0, f"{objects} objects are left, and a backup with no --keep said: {said}"
+    return "--keep is not given" not in said or saved or objects == 0, f"{objects} objects are left, and the backup said: {said}"
 
 
 run(trial)

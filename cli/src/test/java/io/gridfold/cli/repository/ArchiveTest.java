@@ -117,7 +117,8 @@ class ArchiveTest extends BackupRig {
   /** This machine's clock is ahead throughout, as it is when a lone node shares it. */
   @ParameterizedTest
   @CsvSource({"true,true", "true,false", "false,true", "false,false"})
-  void norByAllClocksUntilASecondBackupAgrees(boolean deletes, boolean comesBack) throws IOException {
+  void norByAllClocksUntilASecondBackupAgrees(boolean deletes, boolean comesBack)
+      throws IOException {
     archive();
     if (deletes) {
       cluster.delete("speed");

@@ -351,7 +351,9 @@ class BackupModelTest extends BackupRig {
             .filter(cluster::has)
             .map(cluster::lifeOf)
             .collect(Collectors.toSet());
-    backups.add(new Saved(manifest.number(), cluster.nowMillis, cluster.history(), living, kept, restorable));
+    backups.add(
+        new Saved(
+            manifest.number(), cluster.nowMillis, cluster.history(), living, kept, restorable));
   }
 
   /** As a run sees them. */

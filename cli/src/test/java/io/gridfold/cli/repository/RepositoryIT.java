@@ -393,7 +393,16 @@ class RepositoryIT {
     new Repository(joined)
         .commit(
             new Manifest(
-                2, 2, last.cluster(), last.at().cut(), last.at().writer(), now, 0, series, "", Set.of()),
+                2,
+                2,
+                last.cluster(),
+                last.at().cut(),
+                last.at().writer(),
+                now,
+                0,
+                series,
+                "",
+                Set.of()),
             List.of());
     return parent.resolve("joined").toString();
   }
