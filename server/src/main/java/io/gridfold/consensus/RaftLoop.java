@@ -89,7 +89,8 @@ final class RaftLoop implements RaftNodeExecutor {
     patientNanos += HEARTBEATS_PER_TIMEOUT * heartbeatNanos;
   }
 
-  private void advance() {
+  /** Call it at every heartbeat, or a time in which nobody reads the clock passes for a stall. */
+  void advance() {
     long now = loop.nanoTime();
     long passedNanos = Math.min(now - readAtNanos, 2 * heartbeatNanos);
     runningNanos += passedNanos;
