@@ -4,6 +4,7 @@ import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.api.MergeStage;
+import io.gridfold.ledger.Beat;
 import io.gridfold.merge.MergeMessage;
 import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Rig;
@@ -14,6 +15,7 @@ import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 
 /** The three ways in which merging is feared to fail. */
@@ -31,7 +33,19 @@ public final class MergeDrills {
     rig.health().await();
     var fleet = new Fleet(rig, new Load(rowsPerSecond, 1_000, 5, 2, 100, 1), 0);
     var report = new Report();
-    world.runFor(seconds * SECONDS);
+    // Acknowledgements come once a beat, so a single look at the backlog shows mostly its phase.
+    var all = new LongSummaryStatistics();
+    var lastBeat = new LongSummaryStatistics();
+    for (long nanos = MILLIS; nanos <= seconds * SECONDS; nanos += MILLIS) {
+      world.runFor(MILLIS);
+      long behind = rowsPerSecond * nanos / SECONDS - fleet.acknowledgedRows();
+      all.accept(behind);
+      if (nanos > seconds * SECONDS - Beat.LOADED_NANOS) {
+        lastBeat.accept(behind);
+      }
+    }
+    report.put("most rows behind the feed", all.getMax());
+    report.put("mean rows behind the feed in the last beat", Math.round(lastBeat.getAverage()));
     report.put("cell splits while writes went on", world.meters().count(CELL_SPLITS));
     report.put("rows acknowledged meanwhile", fleet.acknowledgedRows());
     fleet.finish(report);

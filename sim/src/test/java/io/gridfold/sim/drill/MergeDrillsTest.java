@@ -18,7 +18,9 @@ class MergeDrillsTest {
   void theWholeFeedLandsInTwoCellsThatSplitWhileWritesContinue() {
     Report report = MergeDrills.hotCell(new World(1), 400_000, 1);
     assertTrue(report.get("cell splits while writes went on") > 500, report::toString);
-    assertTrue(report.get("rows acknowledged meanwhile") > 390_000, report::toString);
+    assertTrue(report.get("mean rows behind the feed in the last beat") < 10_000, report::toString);
+    // One beat and 12 ms, at any time of the run.
+    assertTrue(report.get("most rows behind the feed") < 12_800, report::toString);
     assertEveryQueryWasExact(report);
   }
 
