@@ -7,37 +7,34 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
 /**
- * Bounds the large reads that take turns on a node's threads for them. It goes by the work in hand:
- * their number times their mean cost, over the cores. Any thread may call, and a race costs one
- * sample.
+ * Bounds one kind of the large reads that take turns on a node's threads for them. It goes by the
+ * work in hand: their number times their mean cost, over the cores. A burst is taken whole. Past
+ * that, only as many are taken as keep the threads busy, until none has been refused for a while.
+ * Any thread may call, and a race costs one sample.
  */
 public final class LargeReads {
-  private static final long MOST_WAIT_NANOS = 2 * SECONDS;
   private static final long LONGEST_SAMPLE_NANOS = SECONDS;
   private static final long REPORT_NANOS = 100 * MILLIS;
-  private static final int FEW_A_CORE = 4;
-  private static final int MOST = 4_096;
+  private static final int MOST = 2_048;
   private static final int SAMPLES = 32;
 
   private final LongSupplier clock;
   private final int cores;
   private final AtomicInteger inHand = new AtomicInteger();
   private volatile long meanCostNanos;
+  private volatile long refusedAtNanos;
   private volatile long othersFullAtNanos;
 
   public LargeReads(LongSupplier clock, int cores) {
     this.clock = clock;
     this.cores = cores;
-    othersFullAtNanos = clock.getAsLong() - REPORT_NANOS;
+    refusedAtNanos = clock.getAsLong() - Overload.CALM_NANOS;
+    othersFullAtNanos = refusedAtNanos;
   }
 
-  /**
-   * Takes a read, unless the node is full. {@link #release} must follow.
-   *
-   * @param favoured whether it is refused last
-   */
-  public boolean admit(boolean favoured) {
-    if (favoured ? isPast(4 * FEW_A_CORE, 3 * MOST_WAIT_NANOS / 2) : isFull()) {
+  /** Takes a read, unless the node is full. {@link #release} must follow. */
+  public boolean admit() {
+    if (refuses()) {
       return false;
     }
     inHand.incrementAndGet();
@@ -64,8 +61,15 @@ public final class LargeReads {
     return inHand.get() * meanCostNanos / cores;
   }
 
+  /** Whether it has lately refused one. */
+  public boolean isOverloaded() {
+    return clock.getAsLong() - refusedAtNanos < Overload.CALM_NANOS;
+  }
+
   public boolean isFull() {
-    return isPast(FEW_A_CORE, MOST_WAIT_NANOS);
+    return isOverloaded()
+        ? isPast(2 * cores, 2 * QueryGate.TARGET_NANOS)
+        : isPast(4 * cores, Overload.BURST_NANOS);
   }
 
   /** Notes that the replicas have refused a large query. */
@@ -73,13 +77,21 @@ public final class LargeReads {
     othersFullAtNanos = clock.getAsLong();
   }
 
-  /** Whether this node is full, and passing a large query on has just proved useless. */
-  public boolean isFullEverywhere() {
-    return clock.getAsLong() - othersFullAtNanos < REPORT_NANOS && isFull();
+  /** Whether to refuse a new query: this node is full, and passing one on has proved useless. */
+  public boolean refusesUnasked() {
+    return clock.getAsLong() - othersFullAtNanos < REPORT_NANOS && refuses();
   }
 
-  private boolean isPast(int fewACore, long waitNanos) {
+  private boolean refuses() {
+    boolean full = isFull();
+    if (full) {
+      refusedAtNanos = clock.getAsLong();
+    }
+    return full;
+  }
+
+  private boolean isPast(int few, long waitNanos) {
     int count = inHand.get();
-    return count >= MOST || (count >= fewACore * cores && waitNanos() > waitNanos);
+    return count >= MOST || (count >= few && waitNanos() > waitNanos);
   }
 }

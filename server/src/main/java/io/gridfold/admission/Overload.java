@@ -12,7 +12,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 final class Overload {
   // A burst is up to so many arrivals while the line stays long, and up to such a wait.
   private static final int BURST_QUERIES = 8_192;
-  private static final long BURST_NANOS = 2 * SECONDS;
+  static final long BURST_NANOS = 2 * SECONDS;
 
   /** So few are no overload: their clients each await an answer, or a stall has just ended. */
   static final int FEW = 128;
@@ -20,7 +20,7 @@ final class Overload {
   /** A span also ends with half a burst, so that a heavy flood is known sooner. */
   private static final long SPAN_NANOS = 500 * MILLIS;
 
-  private static final long CALM_NANOS = 500 * MILLIS;
+  static final long CALM_NANOS = 500 * MILLIS;
 
   private boolean on;
   private long refusedAtNanos;

@@ -225,10 +225,10 @@ class QueryGateTest {
 
   @Test
   void aBurstOfSecondsCostsOnlyTime() {
-    client.offer(1_200, 6);
+    client.offer(1_200, 7);
     client.offer(500, 5);
     assertEquals(0, client.refused);
-    assertEquals(9_700, client.served);
+    assertEquals(10_900, client.served);
   }
 
   @Test
@@ -271,7 +271,17 @@ class QueryGateTest {
     client.forget();
     client.ask(2_000);
     client.offer(capacity / 2, 5);
+    client.offer(capacity * 6 / 5, 6_000.0 / capacity);
     assertEquals(0, client.refused);
+  }
+
+  @Test
+  void threeTimesCapacityIsPromptSoonAfterItsFirstSecond() {
+    client.offer(500, 2);
+    client.offer(3_000, 1.2);
+    client.forget();
+    client.offer(3_000, 2);
+    assertTrue(client.prompt >= 1_990, client.prompt + " were prompt");
   }
 
   @Test
@@ -290,14 +300,14 @@ class QueryGateTest {
   void aFloodOnFewConnectionsIsRefusedToo() {
     client.costNanos = MILLIS / 10;
     client.afterReply = () -> client.ask(1);
-    client.ask(600);
-    pass(1);
+    client.ask(500);
+    pass(2);
     assertTrue(client.refused > 0);
   }
 
   /** Few of them for any time, many while the wait is short, or many for a burst's length. */
   @ParameterizedTest
-  @CsvSource({"128, 5000, 500", "500, 70, 200", "256, 1000, 8"})
+  @CsvSource({"128, 5000, 500", "500, 70, 210", "256, 1000, 8"})
   void clientsThatEachAwaitTheirAnswerAreNotTurnedAway(int clients, long costMicros, int seconds) {
     client.costNanos = costMicros * 1_000;
     client.afterReply = () -> client.ask(1);

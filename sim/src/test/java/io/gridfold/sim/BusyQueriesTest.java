@@ -176,6 +176,17 @@ class BusyQueriesTest {
     assertEquals(20, ordinary[0]);
   }
 
+  /** Each is begun as a small one. The nodes' cores for large queries answer 100 a second. */
+  @Test
+  void queriesThatTurnOutLongArePromptAtTwiceCapacity() {
+    SlowSearches.start(world, Integer.MAX_VALUE, 30 * MILLIS);
+    offer(nodes, 1, 200, 8);
+    forgetOutcomes();
+    offer(nodes, 1, 200, 5);
+    long good = answeredNanos.stream().filter(nanos -> nanos <= 200 * MILLIS).count();
+    assertTrue(good >= 0.9 * 500, good + " of " + answeredNanos.size() + " answers were good");
+  }
+
   @Test
   void largeQueriesAvoidASlowMachineUntilItRecovers() {
     var slow = nodes.getLast().host();

@@ -37,7 +37,7 @@ class WriteBudgetTest {
     assertTrue(p95 < Long.MAX_VALUE, "over a twentieth of the queries were refused");
   }
 
-  /** The writers' pace swings about the limit. Two seeds in three fail. */
+  /** The writers' pace swings about the limit. */
   @Test
   @ExpectedToFail("the queries' p99")
   void andTheQueriesStayQuick() {

@@ -48,6 +48,10 @@ public final class Aggregator {
   private final QueryLoops loops;
   private final QueryGate gate;
   private final LargeReads large;
+
+  /** Ordinary queries that turn out long count apart, so a flood of huge ones refuses none. */
+  private final LargeReads turnedLarge;
+
   private final Pacer sweeper;
   private final RegionRoom regions;
   private final TallyPool tallies;
@@ -66,6 +70,7 @@ public final class Aggregator {
     long memoryBytes = context.tuning().memoryBytes();
     gate = new QueryGate(context.loop(), loops, memoryBytes);
     large = new LargeReads(context::nowNanos, cores);
+    turnedLarge = new LargeReads(context::nowNanos, cores);
     sweeper = new Pacer(context.loop(), () -> SWEEP_NANOS, this::sweep);
     regions = new RegionRoom(memoryBytes);
     tallies = new TallyPool(memoryBytes / 4 / BreakdownVisitor.HEAP_BYTES_A_WORD, cores);
@@ -90,7 +95,7 @@ public final class Aggregator {
   /** How long a new read would wait for a core. A line in overload only seems short. */
   public long waitNanos(boolean isLarge) {
     return isLarge
-        ? large.waitNanos()
+        ? large.waitNanos() + turnedLarge.waitNanos()
         : Math.max(gate.waitNanos(), gate.isOverloaded() ? QueryGate.TARGET_NANOS : 0);
   }
 
@@ -101,7 +106,7 @@ public final class Aggregator {
   /** Only in overload does a refusal show that slowing the writes would be in vain. */
   public void onTurnedAway() {
     turnedAwayCounter.accept(1);
-    if (gate.isOverloaded() || large.isFull()) {
+    if (gate.isOverloaded() || large.isOverloaded() || turnedLarge.isOverloaded()) {
       loops.load().onQueryRefused();
     }
   }
@@ -184,6 +189,7 @@ public final class Aggregator {
     private final Read read;
     private final List<Pinned> shares;
     private final boolean isLarge;
+    private final LargeReads kind;
     private final long deadlineNanos;
     private final AtomicInteger threads = new AtomicInteger();
     private final AtomicInteger begun = new AtomicInteger();
@@ -200,20 +206,19 @@ public final class Aggregator {
       this.read = read;
       this.shares = shares;
       this.isLarge = isLarge;
+      kind = isLarge && Read.isLarge(read.parts()) ? large : turnedLarge;
       this.deadlineNanos = deadlineNanos;
       regionBytes =
           read.large() && !from.equals(context.self()) ? RegionRoom.bytesOf(read.parts()) : 0;
     }
 
     void start() {
-      // An ordinary query that turns out long is not refused for a flood of huge ones.
-      boolean turnedLarge = isLarge && !Read.isLarge(read.parts());
-      if (isLarge ? !large.admit(turnedLarge) : gate.refuses(read.asker())) {
+      if (isLarge ? !kind.admit() : gate.refuses(read.asker())) {
         turnAway();
         return;
       }
       if (regionBytes > 0 && !regions.take(regionBytes)) {
-        large.release(false);
+        kind.release(false);
         turnAway();
         return;
       }
@@ -310,7 +315,7 @@ public final class Aggregator {
           roomBytes -= (long) Long.BYTES * results.getLast().totals().length;
         }
       }
-      large.charge(context.nowNanos() - startedAtNanos);
+      kind.charge(context.nowNanos() - startedAtNanos);
       if (results.isEmpty()) {
         return;
       }
@@ -361,7 +366,7 @@ public final class Aggregator {
         return false;
       }
       if (isLarge) {
-        large.release(begun.get() > 0);
+        kind.release(begun.get() > 0);
       }
       shares.forEach(pinned -> pinned.kept().release());
       letGo();
