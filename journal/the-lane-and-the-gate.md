@@ -110,7 +110,7 @@ With both fixes of the stress test, all 900 new clients had a reply. The node of
 `WriteBudgetTest` had a hole: a search that was passed on cost nothing there. As it stood, 0.5.1 passed on 8 of 8 seeds with a p99 of 60 to 119 ms, and this build on 1 of 8, since it passes fewer on. With those searches priced, 0.5.1 refuses 36% of the queries and has none good.
 This build stores 91 to 97% of the limit, refuses some queries on 3 seeds of 10, and has a p99 of 233 ms or more on all. From 54 to 98% are good. So that promise is now a test that is expected to fail.
 
-1. **A refused query switches the pacing of live writes off** (`WriteBudget.refusesQueries`), so a flood of rows that causes one refusal keeps all it has taken. Only refusals in overload count now. The prototype refused early, so this latch, and not its door, may be why its queries suffered.
+1. **A refused query switches the pacing of live writes off** (`WriteBudget.refusesQueries`), so a flood of rows that causes one refusal keeps all it has taken. For a flow that is overloaded, only refusals in an overload of queries count now. Counting only those for every flow was wrong: a flood of dear queries then cost 1,175 of 10,000 live writes before it was known as overload. The prototype refused early, so this latch, and not its door, may be why its queries suffered.
    Pacing an overloaded flow regardless also ended the latch here, but [a real run](one-wait-and-one-budget.md) once showed what that does to a feed that is behind. The controller should compare the queries' demand with a share of their own.
 2. **No constants cure the swing.** Nine sets of headroom, fall, rise and wait were tried. Of the five that ran on six seeds, the best held on four. Shares of a fifth stored only 80 to 87%, and were no quicker.
 3. Rows came at over the limit for 1.2 s while queries waited over 100 ms, and in lumps of twice the mean. The share test, which flips between a third and a quarter, and whole batches that pass on borrowed time are the suspects.

@@ -36,6 +36,7 @@ public final class CoreLoad {
   private long chargedAtNanos;
   private volatile long fadedAtNanos;
   private volatile long refusedAtNanos;
+  private volatile long overloadedAtNanos;
   private volatile Backlogs backlogs = new Backlogs(0, 0);
 
   /** The CPU clock is that of the calling thread. */
@@ -45,6 +46,7 @@ public final class CoreLoad {
     fadedAtNanos = clock.getAsLong();
     chargedAtNanos = fadedAtNanos;
     refusedAtNanos = fadedAtNanos - REFUSING_NANOS;
+    overloadedAtNanos = refusedAtNanos;
   }
 
   /** Notes that a step of a small query, which was ready to run at one time, began at another. */
@@ -65,8 +67,15 @@ public final class CoreLoad {
     return waitNanos() > CROWDED_NANOS;
   }
 
-  public void onQueryRefused() {
+  public void onQueryRefused(boolean inOverload) {
     refusedAtNanos = clock.getAsLong();
+    if (inOverload) {
+      overloadedAtNanos = refusedAtNanos;
+    }
+  }
+
+  public boolean hasQueryOverload() {
+    return clock.getAsLong() - overloadedAtNanos < REFUSING_NANOS;
   }
 
   public boolean refusesQueries() {

@@ -5,6 +5,8 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.RowsCodec;
@@ -81,15 +83,16 @@ class WriteBudgetTest {
   }
 
   /** Rows that are sent again out of order cost twice as much here. */
-  @Test
-  void refusedQueriesDoNotSlowAFeedThatIsPastItsShare() {
+  @ParameterizedTest
+  @CsvSource({"2000, 3000", "2000, 10000", "9000, 3000"})
+  void refusedQueriesDoNotSlowAFeedThatIsPastItsShare(int firstMillis, int dearMillis) {
     scene.write(scene.rig.anyNode(), scene.newReadings(1));
     var feed = new Feed(scene.rig, "d", scene.nodes(), LIMIT_ROWS_PER_SECOND, 0);
     SlowSearches.start(scene.world, Integer.MAX_VALUE, 4 * MILLIS);
-    ask(4_000, 2_000);
+    ask(4_000, firstMillis);
     feed.startCounting();
     setRowCost(2 * ROW_NANOS);
-    ask(4_000, 3_000);
+    ask(4_000, dearMillis);
     assertEquals(0, feed.refused(), feed::toString);
     assertTrue(feed.millis(0.99) <= 100, feed::toString);
   }

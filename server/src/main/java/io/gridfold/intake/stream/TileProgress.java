@@ -43,7 +43,7 @@ final class TileProgress {
     /** Since when it has been asked in vain. */
     @Nullable Long silentSinceNanos;
 
-    WriteBudget budget = new WriteBudget(0, 0, 0, false);
+    WriteBudget budget = new WriteBudget(0, 0, 0, false, false);
     boolean leftBehind;
     int unanswered;
 

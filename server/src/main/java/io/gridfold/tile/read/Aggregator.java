@@ -103,12 +103,9 @@ public final class Aggregator {
     return samples;
   }
 
-  /** Only in overload does a refusal show that slowing the writes would be in vain. */
   public void onTurnedAway() {
     turnedAwayCounter.accept(1);
-    if (gate.isOverloaded() || large.isOverloaded() || turnedLarge.isOverloaded()) {
-      loops.load().onQueryRefused();
-    }
+    loops.load().onQueryRefused(gate.isOverloaded() || large.isOverloaded() || turnedLarge.isOverloaded());
   }
 
   /** The numbers of the shares for which an earlier copy of the read is still being computed. */
