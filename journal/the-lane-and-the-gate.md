@@ -96,7 +96,7 @@ With both fixes of the stress test, all 900 new clients had a reply. The node of
 - **Only the line needs counting.** A slow round emptied it, let in all arrivals, and then had them refused late. Those in a round now count, but do not prolong the overload, or a distant voter would keep it on for good.
 - **Clients that give up need no rule of their own.** Their searches cost nothing, so the wait seemed short.
 - **Large reads need only a bound of 2 s.** An independent test offered queries of sensors, at 50 ms each, at twice the capacity, and none was good. They now keep a short line once they have been full. That took the simulation from 0 of 500 good to over 450,
-  but the real test only to 16 to 29% of the capacity, on a very busy machine. Percentiles had from 0 to 108% before, and 0 to 13% after, also there. It is still open. Both kinds pass the gate twice, for totals and then for tallies, and their adding up has no gate. The second pass should keep its place.
+  but the real test only to 16 to 29% of the capacity, on a very busy machine. Percentiles had from 0 to 108% before, and 0 to 13% after, also there. A later run of `known-issues/dear-queries-in-overload.py` had 90% for sensors and none for percentiles, so it is still open. Both kinds pass the gate twice, for totals and then for tallies, and their adding up has no gate. The second pass should keep its place.
 
 ## What it costs
 

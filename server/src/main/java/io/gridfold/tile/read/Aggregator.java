@@ -105,7 +105,9 @@ public final class Aggregator {
 
   public void onTurnedAway() {
     turnedAwayCounter.accept(1);
-    loops.load().onQueryRefused(gate.isOverloaded() || large.isOverloaded() || turnedLarge.isOverloaded());
+    loops
+        .load()
+        .onQueryRefused(gate.isOverloaded() || large.isOverloaded() || turnedLarge.isOverloaded());
   }
 
   /** The numbers of the shares for which an earlier copy of the read is still being computed. */
