@@ -16,10 +16,13 @@
 | --- | --- | --- | --- |
 | Learn, with one more detector | for ten minutes | nothing | Nothing tells a stray line from a slow feed |
 | A: only an admin declares; by default a dataset takes its own name | never | every feed whose measurement is not its bucket's name, the manual's own examples among them | The review's proposal. Its own test of the wind could not even begin under it |
-| B: as A, but the write that creates a dataset declares its one measurement, in the same entry | never | feeds into a dataset that was made some other way, and feeds of several measurements | Chosen. It costs about 20 lines more than A |
-| C: as B, and an empty dataset takes its first stored write's | never | only feeds of several measurements | Not built. It needs the claims again, and a fence against writes in flight |
+| B: as A, but the write that creates a dataset declares its one measurement, in the same entry | never | feeds into a dataset that was made some other way, and feeds of several measurements | Built first. It costs about 20 lines more than A |
+| C: as B, and a dataset that was never written takes its first write's | never | feeds of several measurements, and lines after readings in another form | Chosen, as below |
 
-What B leaves: a stray write that creates the dataset has the say, even if it then fails. The feed is then refused until an admin declares it, which under A it would always be.
+B broke the usual way to begin: make the dataset with its retention, and then point Telegraf at it. An independent test found that, when two earlier trials of InfluxDB's paths began to get 503.
+C was thought to need the claims again, but the command that creates a dataset serves: the leader lets it declare if the dataset is blank. The fence is that of a falling horizon, whose entry carries no chunks.
+
+What C leaves: a stray write that comes first has the say, even if it then fails. The feed is then refused until an admin declares it, which under A it would always be.
 
 ## Details that mattered
 

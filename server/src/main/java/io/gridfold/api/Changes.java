@@ -44,7 +44,7 @@ public interface Changes {
   /** Replaces a dataset's measurements, creating it if needed, and gives the cut that did it. */
   CompletableFuture<Long> declare(String dataset, Measurements measurements);
 
-  /** Creates a dataset as a write of such lines would, and gives a cut at which it exists. */
+  /** Creates a dataset with these, or declares them if it has none and was never written. */
   CompletableFuture<Long> createForLines(String dataset, String measurements);
 
   /** Creates an empty dataset unless there is one, and gives a cut at which it exists. */

@@ -10,13 +10,15 @@ import java.util.regex.Pattern;
 
 /**
  * The measurements whose lines of line protocol a dataset takes, so that no two quantities are
- * averaged together. An admin declares them, or the write that creates the dataset does.
+ * averaged together. An admin declares them, or the dataset's first write does.
  *
  * @param names as {@link #nameOf} spells them
  * @param areDeclared if not, the dataset takes the lines that are named like it, and a line of any
  *     other measurement may be its own feed's
+ * @param mayBeOffered whether a parser lets an input's first measurement pass, since its caller
+ *     will offer that to the dataset
  */
-public record Measurements(List<String> names, boolean areDeclared) {
+public record Measurements(List<String> names, boolean areDeclared, boolean mayBeOffered) {
   public static final int MOST = 16;
 
   /** Stands for every measurement. */
@@ -33,6 +35,15 @@ public record Measurements(List<String> names, boolean areDeclared) {
   private static final Pattern HASHED =
       Pattern.compile(
           "[\\w.-]{1," + PLAIN_CHARS + "}-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+  public Measurements(List<String> names, boolean areDeclared) {
+    this(names, areDeclared, false);
+  }
+
+  /** For a node's own parsing, since the dataset may never have been written. */
+  public Measurements openToAnOffer() {
+    return new Measurements(names, areDeclared, !areDeclared);
+  }
 
   /** Takes names as lines have them, or as a dataset lists them. */
   public static Measurements declaring(Collection<String> names) {

@@ -307,7 +307,9 @@ public final class MemoryService implements Service {
 
   @Override
   public CompletableFuture<Long> createForLines(String dataset, String measurements) {
-    measurementTexts.putIfAbsent(dataset, measurements);
+    if (!readings.containsKey(dataset) || find(dataset).isEmpty()) {
+      measurementTexts.putIfAbsent(dataset, measurements);
+    }
     return create(dataset, 0);
   }
 

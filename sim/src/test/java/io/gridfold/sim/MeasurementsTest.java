@@ -19,6 +19,7 @@ import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +68,49 @@ class MeasurementsTest {
     await(naming(one).delete("fleet")).join();
     await(write(other, "=coolant")).join();
     assertReadAgain(write(one, "=cars"));
+  }
+
+  @Test
+  void onlyADatasetThatWasNeverWrittenTakesTheMeasurementThatItIsOffered() {
+    await(one.create("fleet")).join();
+    await(other.createForLines("fleet", "=cars")).join();
+    await(one.createForLines("fleet", "=coolant")).join();
+    assertEquals("=cars", declared());
+
+    await(naming(one).delete("fleet")).join();
+    await(one.write("fleet", row())).join();
+    await(other.createForLines("fleet", "=cars")).join();
+    assertEquals("fleet", declared());
+    world.runFor(120 * SECONDS);
+    await(other.createForLines("fleet", "=cars")).join();
+    assertEquals("fleet", declared());
+  }
+
+  /** The offer comes at each step of the write's way, so some would share their cut. */
+  @Test
+  void anOfferAndAWriteOfAnotherMeasurementNeverBothSucceed() {
+    var outcomes = new HashSet<Boolean>();
+    rig.health().inLedger("leader").getFirst().host().setSyncNanos(SECONDS / 200);
+    rig.health().inLedger("member").forEach(node -> node.host().setSyncNanos(SECONDS / 200));
+    for (int step = -40; step < 40; step++) {
+      String name = "fleet" + (step + 40);
+      await(one.create(name)).join();
+      world.runFor(SECONDS / 5);
+      // While its entry is on its way, the others wait for the next.
+      var _ = other.write("noise", row());
+      world.runFor((step + 40) % 8 * SECONDS / 2_000);
+      var offer = step < 0 ? other.createForLines(name, "=cars") : null;
+      world.runFor(Math.max(0, -step) * SECONDS / 1_000);
+      var write = one.write(name, Tags.NONE, name, row());
+      world.runFor(Math.max(0, step) * SECONDS / 1_000);
+      await(offer == null ? other.createForLines(name, "=cars") : offer).join();
+      var _ = await(write);
+      world.runFor(SECONDS / 5);
+      boolean declared = one.measurements(name).areDeclared();
+      assertEquals(declared, !await(one.wasWritten(name)).join(), name);
+      outcomes.add(declared);
+    }
+    assertEquals(2, outcomes.size());
   }
 
   @Test

@@ -92,7 +92,9 @@ public final class CommandRunner implements Policy {
           }
         }
         case CREATE -> {
-          if (dataset != null) {
+          if (AdminCommands.declaresFirstLines(command, context.view())) {
+            declareMeasurements(draft, command, placer);
+          } else if (dataset != null) {
             // Unchanged, but a deletion that is still being sent sees that it has been overtaken.
             draft.datasets.add(dataset);
           } else if (hasRoomForDataset(draft)) {

@@ -67,7 +67,7 @@ public final class KnownTags {
   private @Nullable Measurements useMeasurements() {
     Measurements known = service.measurements(dataset);
     measurementsHaveChanged = () -> !Objects.equals(known, service.measurements(dataset));
-    return known;
+    return known == null ? null : known.openToAnOffer();
   }
 
   public Where where(String text) {

@@ -1,5 +1,6 @@
 package io.gridfold.http.write;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.http.exchange.AdminCutHeader;
 import io.gridfold.http.exchange.Exchange;
@@ -80,6 +81,13 @@ record MeasurementCheck(Service service) {
       store.accept("");
       return;
     }
+    if (known != null
+        && known.mayBeOffered()
+        && names.size() == 1
+        && !known.take(names.getFirst())) {
+      offer(exchange, own.dataset, known, names.getFirst());
+      return;
+    }
     Measurements meant = known != null ? known : Measurements.declaring(names.subList(0, 1));
     for (String name : names) {
       if (!meant.take(name)) {
@@ -97,6 +105,22 @@ record MeasurementCheck(Service service) {
     } else {
       unlessItAwaitsItsFeed(exchange, own.dataset, parsed, goOn);
     }
+  }
+
+  /** A dataset that was never written takes the measurement, and the request is then read again. */
+  private void offer(Exchange exchange, String dataset, Measurements known, String name) {
+    exchange.await(
+        AdminCutHeader.changesFor(exchange, service)
+            .createForLines(dataset, Measurements.declaring(List.of(name)).text())
+            .thenRun(() -> {
+              if (!(service.measurements(dataset) instanceof Measurements now
+                  && now.text().equals(known.text()))) {
+                throw new Refusal.TagsChanged();
+              }
+            }),
+        _ -> {
+          throw putOff(dataset, known.fault(dataset, name));
+        });
   }
 
   /** The write that made the dataset may have been a stray one, and have failed. */

@@ -45,7 +45,10 @@ final class TakenMeasurements {
     if (known == null && !names.isEmpty()) {
       known = Measurements.declaring(names);
     }
-    return known == null || known.take(name) ? null : known.fault(options.dataset, name);
+    if (known == null || known.take(name) || (known.mayBeOffered() && names.isEmpty())) {
+      return null;
+    }
+    return known.fault(options.dataset, name);
   }
 
   /** Takes one that has no fault. */

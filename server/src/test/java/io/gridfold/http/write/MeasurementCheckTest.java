@@ -49,6 +49,17 @@ class MeasurementCheckTest {
   }
 
   @Test
+  void aDatasetThatWasMadeEmptyTakesItsFirstFeedIfThatHasOneMeasurement() {
+    node.send("PUT", SPEED, "").ok();
+    assertEquals(503, send(INFLUX, "cars", "wind").status());
+    assertEquals(503, send(INFLUX, "cars", "speed").status());
+    assertEquals(Map.of(), node.service.measurementTexts);
+    assertEquals(204, send(INFLUX, "cars").status());
+    assertEquals(400, send(INFLUX, "wind").status());
+    assertEquals(List.of("cars"), sensors());
+  }
+
+  @Test
   void aDatasetWithNoDeclarationPutsOffAllButItsOwnName() {
     node.write(ROW).ok();
     send(OWN, "cars").refused(503, "gridfold measurements speed cars");
