@@ -318,19 +318,34 @@ class TwoFullDisksTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void writesGoOnThoughTwoOfThreeMembersLoseEveryByteAtOnce(long seed) {
-    scene =
-        new Scene(Rig.start(new World(seed), SETTINGS, 5, 5, machine -> zoneOf("abcaa", machine)));
     // The leader keeps its room, and must be the second zone that has some.
-    for (scene.rig.health().await();
-        zoneOf("abcaa", leader().machine()).equals("a");
-        scene.rig.health().await()) {
-      leader().host().crash();
-    }
+    startWithTheLeader(seed, false);
     Member gateway = takeEveryByteOfTwoOfThreeMembers();
     scene.write(gateway, scene.newReadings(1));
     // That is more than the room that they had kept would hold.
     scene.feed(gateway, 20 * SECONDS);
     assertTakesWrites(gateway);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void ifThatLeavesOneZoneWithRoomTheLedgerGoesOnAndWritesAreRefused(long seed) {
+    startWithTheLeader(seed, true);
+    Member gateway = takeEveryByteOfTwoOfThreeMembers();
+    scene.feed(gateway, 20 * SECONDS);
+    assertRefusesWrites("the disk of node");
+    scene.export(gateway);
+    assertTrue(scene.rig.history().check().exact() > 0);
+  }
+
+  private void startWithTheLeader(long seed, boolean inTheLargeZone) {
+    scene =
+        new Scene(Rig.start(new World(seed), SETTINGS, 5, 5, machine -> zoneOf("abcaa", machine)));
+    for (scene.rig.health().await();
+        zoneOf("abcaa", leader().machine()).equals("a") != inTheLargeZone;
+        scene.rig.health().await()) {
+      leader().host().crash();
+    }
   }
 
   /** Only two machines have room, so writes are refused as beside any two full disks. */

@@ -262,6 +262,19 @@ class FoundingTest {
     scene.world.network().setFilter((_, _, _) -> true);
     scene.world.runFor(30 * SECONDS);
     assertTrue(stops.getFirst().contains("but its ledger to cluster"), stops::toString);
+
+    // The manual's remedy.
+    scene.stop(scene.nodes.getLast());
+    unmountAll(scene);
+    stops.clear();
+    scene.world.runFor(3 * SECONDS);
+    String cluster =
+        scene.call(first, node -> node.bootstrap(List.of(Service.ANY_CLUSTER))).resultNow();
+    assertTrue(
+        scene.world.runUntil(() -> scene.founders.stream().allMatch(Member::isReady), 30 * SECONDS),
+        stops::toString);
+    scene.founders.forEach(node -> assertEquals(cluster, Scene.service(node).clusterId()));
+    assertEquals(List.of(), stops);
   }
 
   @Test
