@@ -18,7 +18,7 @@ With its flood lasting 12 s, `refusedQueriesDoNotSlowAFeedThatIsPastItsShare` sh
 | 5e955ff2 | 1,175 refused, p99 1,640 ms |
 | that, with every refusal sparing the writes | as 0.5.1 |
 
-STATE
+So that test needs two more cases: this one, and one whose feed passes its share after 9 s, which catches the planted bug again.
 CI only compiles the planted bugs. After a change to a mechanism, run those of its neighbours too.
 
 ## The flood of rows
@@ -41,11 +41,19 @@ The old limits stand in `andTheQueriesStayQuick`, which is expected to fail and 
 
 | test | what had changed | verdict |
 | --- | --- | --- |
-| `QueryGateTest`, for `LoadShedderTest` | 1.2 times capacity was waited out for 6 s, not 8. Prompt answers after 1 s at three times capacity had no test. A flood on 500 connections had become one on 600 | The gate waits out 7 s, and refuses 1,559 queries in 8. After 1 s it gives 1,920 prompt answers for the 1,990 that were due, and all from 1.2 s on. **Now** the tests ask for 7 s, 1.2 s and 500. The first two remain looser than in 0.5.1 |
+| `QueryGateTest`, for `LoadShedderTest` | 1.2 times capacity was waited out for 6 s, not 8. Prompt answers after 1 s at three times capacity had no test. A flood on 500 connections had become one on 600 | The gate waits out 7 s, and refuses 1,559 queries in 8. After 1 s it gives 1,920 prompt answers for the 1,990 that were due, and all from 1.2 s on. So the tests can ask for 7 s, 1.2 s and 500, and the first two stay looser than in 0.5.1 |
 | the same, clients that each await their answer | They were served for a minute, and are now for 8,192 arrivals | A change of the rule: 200 such clients at 1 ms a search get 429 in their ninth second |
 | `EarlyTrialTest` | The node with the trial's folder got a lead of 1 s, so only one order of starts was left | In 108 runs with it starting at once, 0.3 s or 3 s late, among three and five members, no answer was wrong, and emptying it always healed. **Now** `norIsItInAnAnswerIfItStartsWithThemOrJustAfter` has the old order and `ifTheOthersHaveALeaderTheyGoOnAndItIsSetAside` the old assertions. Following one witness fails the first |
 | `TwoFullDisksTest`, two members lose every byte | The leader was moved out of the large zone, since a write now needs two zones | Right, but the other half had no test. **Now** it must refuse writes and answer exactly. Acknowledging in one zone fails that on all four seeds |
 | `FoundingTest`, a founding that stalls | It was expected to fail, and came to assert only the stop | **Now** the manual's remedy follows, and must work |
+
+## Later replacements
+
+| test | verdict |
+| --- | --- |
+| `TwoFullDisksTest.aLostZoneCountsUntilItIsDrained` | It failed with 31 writes acknowledged. A trace showed a synced copy in the second zone for each, so the rule held. The disk had been filled once, 30 s earlier, and had evidently freed some room since. **Now** it is kept full, with the same seed, times and assertions, and no write is acknowledged. The check's own author made this change |
+| `MergeDrillsTest`, the hot cell | The old look at one instant [saw a phase](bugs/hot-cell-test-saw-a-phase.md), so it was wrong. Its limit now holds for the last beat's mean, and a new one for every millisecond. That is looser at one instant and stricter at all others. Accepted |
+| `InterruptedRestoreIT`, `OldFoldersIT`, `HeldNeighbourTest` | Their set-ups follow the new rules, and their final assertions are unchanged. The last resends once after any failure, not only a 409 |
 
 ## Tests that are as strict
 

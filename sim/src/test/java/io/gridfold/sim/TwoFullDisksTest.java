@@ -120,7 +120,8 @@ class TwoFullDisksTest {
     scene.world.runFor(12 * SETTINGS.tuning().giveUpNanos() + 30 * SECONDS);
     assertTakesWrites(gateway);
     if (otherIsFull) {
-      other.host().disk().fill(RESERVE_BYTES / 2);
+      // Otherwise it may free enough of its own files to be a second zone again.
+      keepAt(other.host(), RESERVE_BYTES / 2);
     } else {
       scene.rig.cluster().remove(other);
     }
