@@ -18,7 +18,7 @@ With its flood lasting 12 s, `refusedQueriesDoNotSlowAFeedThatIsPastItsShare` sh
 | 5e955ff2 | 1,175 refused, p99 1,640 ms |
 | that, with every refusal sparing the writes | as 0.5.1 |
 
-So that test needs two more cases: this one, and one whose feed passes its share after 9 s, which catches the planted bug again.
+It is fixed in a7f16ea5. The test has two more cases: this one, and one whose feed passes its share after 9 s. All three pass, and catch the planted bug.
 CI only compiles the planted bugs. After a change to a mechanism, run those of its neighbours too.
 
 ## The flood of rows
@@ -41,7 +41,7 @@ The old limits stand in `andTheQueriesStayQuick`, which is expected to fail and 
 
 | test | what had changed | verdict |
 | --- | --- | --- |
-| `QueryGateTest`, for `LoadShedderTest` | 1.2 times capacity was waited out for 6 s, not 8. Prompt answers after 1 s at three times capacity had no test. A flood on 500 connections had become one on 600 | The gate waits out 7 s, and refuses 1,559 queries in 8. After 1 s it gives 1,920 prompt answers for the 1,990 that were due, and all from 1.2 s on. So the tests can ask for 7 s, 1.2 s and 500, and the first two stay looser than in 0.5.1 |
+| `QueryGateTest`, for `LoadShedderTest` | 1.2 times capacity was waited out for 6 s, not 8. Prompt answers after 1 s at three times capacity had no test. A flood on 500 connections had become one on 600 | The gate waits out 7 s, and refuses 1,559 queries in 8. After 1 s it gives 1,920 prompt answers for the 1,990 that were due, and all from 1.2 s on. **Now** the tests ask for 7 s, 1.2 s and 500. The first two stay looser than in 0.5.1 |
 | the same, clients that each await their answer | They were served for a minute, and are now for 8,192 arrivals | A change of the rule: 200 such clients at 1 ms a search get 429 in their ninth second |
 | `EarlyTrialTest` | The node with the trial's folder got a lead of 1 s, so only one order of starts was left | In 108 runs with it starting at once, 0.3 s or 3 s late, among three and five members, no answer was wrong, and emptying it always healed. **Now** `norIsItInAnAnswerIfItStartsWithThemOrJustAfter` has the old order and `ifTheOthersHaveALeaderTheyGoOnAndItIsSetAside` the old assertions. Following one witness fails the first |
 | `TwoFullDisksTest`, two members lose every byte | The leader was moved out of the large zone, since a write now needs two zones | Right, but the other half had no test. **Now** it must refuse writes and answer exactly. Acknowledging in one zone fails that on all four seeds |
