@@ -69,6 +69,24 @@ Two of 0.5.1's three runs had not ended after 240 s, which was the limit for thi
 No checked answer was wrong. 0.5.1 never recovered from the sudden start here, so its later rows are not those of a warm cluster.
 **Missed:** 429s take about 200 ms at p99 and not 150, and the cold start is far from 90% good and is not held from 15 s on.
 
+The same command then ran on a7f16ea5, with time for every run. The host was busy at first: the machine's cores waited 181, 36 and 1 s for it in 0.5.1's runs, and 110, 1 and 1 s in the others. So only the third pair is like for like.
+
+| | 0.5.1, three runs | a7f16ea5, three runs |
+| --- | --- | --- |
+| sudden 15,000: good in the first 10 s | 63; 86; 3,860 | 139; 6,970; 1,830 |
+| from 15 to 25 s | 54; 967; 15,000 | 5,860; 14,900; 14,900 |
+| 38,000: good from the third second | 1,040; 8,040; 14,100 | 5,760; 26,300; 18,100 |
+| a 429's p99 then, ms | no reply; no reply; 1,430 | 340; 274; 201 |
+| 57,000: good from the third second | 1,300; 8,660; 24,000 | 4,960; 24,400; 18,300 |
+| a 429's p99 then, ms | no reply; no reply; 100 | 582; 199; 196 |
+| million rows a second then, of 1.6 | 0.96; 1.02; 1.61 | 1.61; 1.60; 1.61 |
+| acknowledgements' p99 then, ms | 48,500; 37,000; 154 | 627; 293; 289 |
+| good of 9,000, 3 to 6 s after that flood | 2%; 25%; 100% | 100% each time |
+| the slowest of 3,000 dashboards, ms | 2,412 missed; 5,340; 144 | 195; 152; 142 |
+
+No checked answer was wrong. This build never collapsed, and kept the feed whole on a starved machine too. **But where 0.5.1 did not collapse, it was better in a lasting flood:** 24,000 good against 18,300, with quicker refusals and acknowledgements.
+Its line was 10 ms and not 40, and its sockets did not have the feed's priority. Those are the first two things to try.
+
 One run each with the study's own driver, on an earlier commit, gave for 0.5.1 and for this: with a pool of 400 MB and 8,000 offered, 34 and 1,745 good in the first 15 s, and 5,170 and 5,930 in the next.
 At ten times the feed of 1 x, 1.7 and 2.1 million rows a second were stored, and 1,791 and 1,838 of 2,000 queries were good. At 1 x the nodes took 2.70 and 2.46 cores.
 
