@@ -94,7 +94,7 @@ class CollapsesTest {
   }
 
   /**
-   * About one seed in three fails, and any change of timing picks other ones. So a seed that misses
+   * About half of the seeds fail, and any change of timing picks other ones. So a seed that misses
    * a goal counts as skipped, and {@link #someSeedsOfNewTilesHoldButNotAll} judges them together.
    */
   @ParameterizedTest

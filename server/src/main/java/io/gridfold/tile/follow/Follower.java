@@ -12,6 +12,7 @@ import io.gridfold.ledger.cut.CutLog;
 import io.gridfold.ledger.map.Gaps;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.merge.Slice;
+import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
 import io.gridfold.reading.Tags;
@@ -232,6 +233,12 @@ public final class Follower {
   public @Nullable KeptVersion keptAt(long cut) {
     rearrange();
     return gaps.countsAt(tile, cut) == cut ? versions.at(cut) : null;
+  }
+
+  /** Lets the store drop the rows outside a smaller box. Reads that wait may still need them. */
+  public void retain(Box box) {
+    versions.detachReads(context.nowNanos());
+    store.retain(box);
   }
 
   /** How long the oldest cut that is not applied has waited. */

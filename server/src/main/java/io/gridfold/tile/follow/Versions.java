@@ -60,7 +60,13 @@ public final class Versions {
     return kept.getLast().cut;
   }
 
-  /** Swaps the newest version for one with the same readings. */
+  /** From now on, {@link #rearrange} leaves alone the version that earlier reads have found. */
+  void detachReads(long nowNanos) {
+    Kept newest = kept.getLast();
+    add(newest.cut, Objects.requireNonNull(newest.version.get()), nowNanos);
+  }
+
+  /** Swaps the newest version for one with the same readings in the box that the store retains. */
   void rearrange(TileVersion version) {
     kept.getLast().version.set(version);
   }

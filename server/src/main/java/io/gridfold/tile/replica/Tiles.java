@@ -485,7 +485,7 @@ public final class Tiles {
       replica.stalledAt = stalledAt;
       drop(replica);
     } else if (!before.equals(replica.kept)) {
-      follower.store.retain(replica.kept);
+      follower.retain(replica.kept);
       wake(replica);
     }
   }

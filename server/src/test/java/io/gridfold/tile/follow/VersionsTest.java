@@ -4,6 +4,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.HeapArrays;
@@ -42,6 +43,16 @@ class VersionsTest {
     assertEquals(List.of(7, 8, 9), stillPinned());
     versions.expire(3 * SECONDS);
     assertEquals(List.of(9), stillPinned());
+  }
+
+  @Test
+  void aReadKeepsItsRowsThoughTheStoreThenDropsThoseOutsideASmallerBox() {
+    TileVersion whole = pins.get(9).get();
+    TileVersion clipped = pins.get(0).get();
+    versions.detachReads(0);
+    versions.rearrange(clipped);
+    assertSame(whole, pins.get(9).get());
+    assertSame(clipped, versions.at(9).get());
   }
 
   @Test

@@ -1,0 +1,39 @@
+# Checks side by side, and a quick one
+
+## The problem
+
+`.ci/run` took 22 to 28 minutes on 32 cores, since its steps ran in turn and most used a few. So nobody ran it before a merge. The aims were 15 minutes for all, and five for a check before each merge.
+
+## What was built
+
+One build without the linters serves every step. The linters compile a copy. Each module's tests are a step, and work that no real clock can fail has the kernel's idle priority.
+`CollapsesTest` has a test for each seed of new tiles, and judges the 20 together at its end.
+
+`.ci/quick` has the linters, 200 seeds, each release's folders, three real nodes, and all unit tests but the 18 classes in `.ci/slow-tests.txt`. A list was chosen over a tag, since the planted bugs' runner reads it too.
+
+## Figures
+
+These are single runs on a virtual machine of 32 cores, **beside other builds and tests**.
+
+| run | seconds | outcome |
+| --- | --- | --- |
+| the unit tests and linters alone | 52 to build, and 396 | the tests passed. Two of the simulation's JVMs grew to 22 and 25 GB, so their collector now trades less memory for time, and a class takes half of the cores |
+| the 51 classes on real nodes alone, six at a time | 579 | passed |
+| everything at once | 1,229 | `ChaosIT` and one test of `bench` ran out of time |
+| those that a clock judges first, and then the rest | 1,101 | both passed. The real nodes' step took 934 s, and the simulation's 810 |
+| the quick check, with one slow class more | 380 | the simulation's step took 328 s |
+
+So neither aim has been shown. The work is roughly 20,000 CPU seconds, or ten minutes of all the cores, and the tests on real nodes are the longest step. Most of their time goes into starting JVMs.
+
+## What the quick check misses
+
+Of 309 planted bugs, 32 are caught only by tests that it leaves out: 11 by `HotIndexTest`, 9 by `ClosedTilesTest`, 5 by `NamesakeTest` and 7 by four others. That is an upper bound, since other tests were not tried on them.
+The 40 that rest on the simulation's seeds were run with 200 in place of 1,000 (`sim/planted-bugs/run --quick`), and all were caught. The other 237 name a test that it runs unchanged, and were not run again.
+It would also have missed [a real wrong answer](bugs/a-waiting-read-lost-rows-to-a-smaller-box.md), which only seed -480 showed.
+
+## Wrong guesses
+
+- **Idle priority would keep the simulation from slowing real nodes.** With every virtual core busy, the host took up to a fifth of the time, and tests on real nodes took two to five times as long.
+- **The optimising compiler would speed the linters up.** The server took 51 s in place of 67, for twice the CPU.
+- **A module's tests can be chosen by their package.** Three classes lie in another module's, and would have been dropped with no word. They are chosen by their files.
+- **Running the tests of what was touched is enough before a merge.** After about 70 merges checked so, the first full run had 12 tests that failed for other causes than time. One was a real fault in a restore's message, and one showed two old livelocks in elections.
