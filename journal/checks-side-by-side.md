@@ -36,4 +36,4 @@ It would also have missed [a real wrong answer](bugs/a-waiting-read-lost-rows-to
 - **Idle priority would keep the simulation from slowing real nodes.** With every virtual core busy, the host took up to a fifth of the time, and tests on real nodes took two to five times as long.
 - **The optimising compiler would speed the linters up.** The server took 51 s in place of 67, for twice the CPU.
 - **A module's tests can be chosen by their package.** Three classes lie in another module's, and would have been dropped with no word. They are chosen by their files.
-- **Running the tests of what was touched is enough before a merge.** After about 70 merges checked so, the first full run had 12 tests that failed for other causes than time. One was a real fault in a restore's message, and one showed two old livelocks in elections.
+- **Running the tests of what was touched is enough before a merge.** After about 50 commits checked so, the first full run had 11 tests that failed for other causes than time. One was a real fault in a restore's message, and one showed two old livelocks in elections.
