@@ -23,7 +23,9 @@ These are single runs on a virtual machine of 32 cores, **beside other builds an
 | those that a clock judges first, and then the rest | 1,101 | both passed. The real nodes' step took 934 s, and the simulation's 810 |
 | the quick check, with one slow class more | 380 | the simulation's step took 328 s |
 
-So neither aim has been shown. The work is roughly 20,000 CPU seconds, or ten minutes of all the cores, and the tests on real nodes are the longest step. Most of their time goes into starting JVMs.
+With nothing else on the machine, all the checks passed in **844 s**, of which the real nodes' step took 704. The quick check was stopped after 420 s: its linters and the simulation's tests had not ended, and all else had passed after 267.
+
+So the first aim is met, in one run, and the second is missed. Linting only the changed files, and fewer of the simulation's classes, are the next things to try. The work is roughly 20,000 CPU seconds, or ten minutes of all the cores, and the tests on real nodes are the longest step. Most of their time goes into starting JVMs.
 
 ## What the quick check misses
 
