@@ -158,7 +158,7 @@ public final class SlabBench {
 
   void reportFiles() {
     List<SlabFile> all = stored.files();
-    long directories = all.stream().mapToLong(file -> SlabDirectory.byteSize(file.outline.depth(), 0)).sum();
+    long directories = all.stream().mapToLong(file -> SlabDirectory.byteSize(file.outline.format(), file.outline.depth(), 0)).sum();
     long text = stored.version().sensorBytes();
     System.out.printf("%d files: %.2f bytes a row (directories %.2f, codes %.2f, ids %.2f); %.1f ns a row, %.1f of them the kernel's%n",
         all.size(), each(all.stream().mapToLong(SlabFile::byteSize).sum()), each(directories),

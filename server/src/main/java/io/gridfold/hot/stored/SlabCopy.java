@@ -56,7 +56,7 @@ final class SlabCopy {
       long end = made.bins.leafEntry(bin, made.splits.leaves() + 1);
       copy(slab.space, slab.bins.leafEntry(bin, 0), table, end - table);
     }
-    long[] sizes = made.bins.blockBytes(directory.binRows()[bin - directory.firstBin()]);
+    long[] sizes = directory.blockBytes(made, bin);
     long[] from = slab.bins.blockAddresses(bin);
     long[] to = made.bins.blockAddresses(bin);
     for (int i = 0; i < sizes.length; i++) {

@@ -10,6 +10,7 @@ import io.gridfold.hot.slab.Bounds;
 import io.gridfold.hot.slab.Slab;
 import io.gridfold.hot.slab.Splits;
 import io.gridfold.hot.slab.Tally;
+import io.gridfold.kernel.Packed;
 import java.nio.ByteBuffer;
 
 /**
@@ -18,6 +19,7 @@ import java.nio.ByteBuffer;
  *
  * @param best each cell's best number on each side
  * @param fromRanks each leaf's first rank in the range
+ * @param tagWidths of each cell's stripes
  */
 public record SlabDirectory(
     Splits splits,
@@ -28,7 +30,8 @@ public record SlabDirectory(
     long[] best,
     byte[] tagWidths,
     int firstBin,
-    int[] binRows) {
+    int[] binRows,
+    byte[] binTagWidths) {
   private SlabDirectory(Splits splits, int firstBin, int endBin) {
     this(
         splits,
@@ -39,7 +42,8 @@ public record SlabDirectory(
         new long[Tally.SIDES * splits.leaves() / CELL_LEAVES],
         new byte[splits.leaves() / CELL_LEAVES],
         firstBin,
-        new int[endBin - firstBin]);
+        new int[endBin - firstBin],
+        new byte[endBin - firstBin]);
   }
 
   /** Bounds, extremes and widths only grow, so those that come with the last bin hold for all. */
@@ -68,6 +72,7 @@ public record SlabDirectory(
     for (int bin = firstBin; bin < endBin; bin++) {
       Bins bins = source.view(bin).slab().bins;
       made.binRows[bin - firstBin] = bins.count(bin + 1, leaves) - bins.count(bin, leaves);
+      made.binTagWidths[bin - firstBin] = (byte) Packed.widthOf(bins.tags(bin));
     }
     return made;
   }
@@ -83,17 +88,22 @@ public record SlabDirectory(
     return firstBin + binRows.length;
   }
 
-  public static int byteSize(int depth, int bins) {
+  /** The sizes of a bin's blocks in a slab that it has laid out. */
+  long[] blockBytes(Slab laidOut, int bin) {
+    return laidOut.bins.blockBytes(binRows[bin - firstBin], binTagWidths[bin - firstBin]);
+  }
+
+  public static int byteSize(int format, int depth, int bins) {
+    int binBytes = Integer.BYTES + (format >= SlabOutline.TAGS_BY_TIME ? 1 : 0);
     int leafBytes = Long.BYTES + 6 * Integer.BYTES;
     int cellBytes = Tally.SIDES * Long.BYTES + 1;
-    return 1
-        + (leafBytes << depth)
-        + (cellBytes << (depth - Slab.CELL_BITS))
-        + Integer.BYTES * bins;
+    return 1 + (leafBytes << depth) + (cellBytes << (depth - Slab.CELL_BITS)) + binBytes * bins;
   }
 
   byte[] encode() {
-    var out = ByteBuffer.allocate(byteSize(splits.depth, binRows.length)).order(Memory.ORDER);
+    var out =
+        ByteBuffer.allocate(byteSize(SlabOutline.NEWEST_FORMAT, splits.depth, binRows.length))
+            .order(Memory.ORDER);
     splits.encode(out);
     for (int leaf = 0; leaf < splits.leaves(); leaf++) {
       out.putInt(leafBounds.least(leaf, 0)).putInt(leafBounds.greatest(leaf, 0));
@@ -106,7 +116,7 @@ public record SlabDirectory(
     for (int rows : binRows) {
       out.putInt(rows);
     }
-    return out.put(tagWidths).array();
+    return out.put(tagWidths).put(binTagWidths).array();
   }
 
   static SlabDirectory decode(ByteBuffer in, SlabOutline outline) {
@@ -124,6 +134,9 @@ public record SlabDirectory(
       read.binRows[i] = in.getInt();
     }
     in.get(read.tagWidths);
+    if (outline.format() >= SlabOutline.TAGS_BY_TIME) {
+      in.get(read.binTagWidths);
+    }
     return read;
   }
 
@@ -132,7 +145,7 @@ public record SlabDirectory(
     var slab = new Slab(kind, endBin(), splits, cellBounds, leafBounds, space);
     slab.bins.placeFirstTable(firstBin, blocks);
     for (int bin = firstBin; bin < endBin(); bin++) {
-      slab.bins.place(bin, binRows[bin - firstBin], blocks);
+      slab.bins.place(bin, binRows[bin - firstBin], binTagWidths[bin - firstBin], blocks);
     }
     for (int bin = firstBin; bin < endBin(); bin++) {
       slab.extremes.place(bin, blocks);

@@ -78,6 +78,7 @@ final class SlabDraft {
     out.leave(Long.BYTES * SlabOutline.WORDS);
     long[] outline =
         new SlabOutline(
+                SlabOutline.NEWEST_FORMAT,
                 made.fromMillis,
                 made.binBits,
                 made.splits.depth,

@@ -173,7 +173,9 @@ public final class SlabFile implements Mappable {
     }
     Slab slab = file.slab.get();
     if (slab == null) {
-      int bytes = SlabDirectory.byteSize(outline.depth(), outline.endBin() - outline.firstBin());
+      int bytes =
+          SlabDirectory.byteSize(
+              outline.format(), outline.depth(), outline.endBin() - outline.firstBin());
       slab =
           SlabDirectory.decode(file.pages.read(0, bytes), outline)
               .layOut(kind.forgetting(1), file.space, Allocator.inFile(outline.rowsAt()));

@@ -15,6 +15,7 @@ import java.nio.LongBuffer;
  * @param digest a hash of all the bytes before the outline
  */
 public record SlabOutline(
+    int format,
     long slabMillis,
     int binBits,
     int depth,
@@ -30,15 +31,22 @@ public record SlabOutline(
     long digest) {
   static final int WORDS = 27;
 
-  /** "GFSLAB", then the format version. */
-  private static final long FORMAT = 0x02_00_42_41_4C_53_46_47L;
+  static final int NEWEST_FORMAT = 3;
 
-  private static final long FORMAT_1 = 0x01_00_42_41_4C_53_46_47L;
+  /** The first formats that have these. */
+  private static final int WAYPOINTS = 2;
+
+  static final int TAGS_BY_TIME = 3;
+
+  /** "GFSLAB" and a zero. The format follows in the top byte. */
+  private static final long MAGIC = 0x00_42_41_4C_53_46_47L;
+
+  private static final int MAGIC_BITS = 56;
 
   long[] words() {
-    long format = sensors.hasWaypoints() ? FORMAT : FORMAT_1;
+    long mark = mark(format);
     return new long[] {
-      format,
+      mark,
       slabMillis,
       binBits,
       depth,
@@ -64,23 +72,32 @@ public record SlabOutline(
       pages,
       salt,
       digest,
-      format
+      mark
     };
+  }
+
+  private static long mark(int format) {
+    return (long) format << MAGIC_BITS | MAGIC;
+  }
+
+  private static int formatOf(long mark) {
+    return (int) (mark >> MAGIC_BITS);
   }
 
   static boolean isOne(long[] words) {
     return words.length == WORDS
-        && (words[0] == FORMAT || words[0] == FORMAT_1)
+        && words[0] == mark(Math.clamp(formatOf(words[0]), 1, NEWEST_FORMAT))
         && words[WORDS - 1] == words[0];
   }
 
   /** The name is for errors. */
   static SlabOutline of(String name, long[] words) {
     if (!isOne(words)) {
-      throw new DamagedFileException(name, "it is not a slab of format %x".formatted(FORMAT));
+      throw new DamagedFileException(name, "it is not a slab of format 1 to " + NEWEST_FORMAT);
     }
     LongBuffer in = LongBuffer.wrap(words).position(1);
     return new SlabOutline(
+        formatOf(words[0]),
         in.get(),
         (int) in.get(),
         (int) in.get(),
@@ -90,7 +107,7 @@ public record SlabOutline(
         (int) in.get(),
         new Extent((int) in.get(), (int) in.get(), (int) in.get(), (int) in.get()),
         new FileSensors(
-            words[0] == FORMAT,
+            formatOf(words[0]) >= WAYPOINTS,
             in.get(),
             in.get(),
             in.get(),
