@@ -30,9 +30,10 @@ public final class HashIndex {
     return next(hash, home(hash) - 1);
   }
 
-  /** The number most likely to have this hash, or 0. Reading it brings its slot into the cache. */
-  public int guess(int hash) {
-    return Math.max(0, number(home(hash)));
+  /** Brings a hash's first slots into the cache, with no branch. The result means nothing. */
+  public int touch(int hash) {
+    int home = home(hash);
+    return (int) (slots[home] + slots[(home + 2) & (slots.length - 1)]);
   }
 
   private int home(int hash) {

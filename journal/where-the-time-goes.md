@@ -1,0 +1,9 @@
+# Where the time goes at four times the load
+
+## Questions for separate machines, written before the runs
+
+One machine cannot give three nodes 16 GiB and a disk each while other work goes on beside them.
+
+| question | smallest cluster |
+| --- | --- |
+| With 19 minutes of 4 x stored and a page cache of 3 GiB, how much of a node's time is computing, sending, the disk and waiting? What makes the slowest 1% slow? | three servers, and eight cores of load |
