@@ -36,13 +36,16 @@ final class Balancer {
   private static final double ABOVE_MEAN = 1.2;
   private static final double MARGIN = 1.6;
   private static final int TILES_TRIED = 4;
+  private static final long RECENT_MILLIS = 3_600_000;
 
   private final LastHeartbeats heartbeats;
   private final MovePlan plan;
   private final Placement placement;
   private final Measure measure;
+  private final long nowMillis;
 
-  Balancer(LastHeartbeats heartbeats, MovePlan plan, Measure measure) {
+  Balancer(LastHeartbeats heartbeats, MovePlan plan, Measure measure, long nowMillis) {
+    this.nowMillis = nowMillis;
     this.heartbeats = heartbeats;
     this.plan = plan;
     this.placement = plan.placement;
@@ -88,7 +91,7 @@ final class Balancer {
       } else if (plan.measure(tile) == measure
           && tile.replicas().size() == Placement.COPIES
           && placement.heatOf(tile).writing() <= MovePlan.WARM_CORES
-          && !isTooYoung(tile)) {
+          && (measure == Measure.HEAT || !(isTooYoung(tile) || isInWindows(tile)))) {
         tile.replicas()
             .forEach(node -> movable.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile));
       }
@@ -138,9 +141,20 @@ final class Balancer {
 
   /** An open tile that no trim has passed may only seem cold, since its rate is not yet known. */
   private boolean isTooYoung(Tile tile) {
-    return measure == Measure.ROWS
-        && tile.box().untilMillis() == Box.FOREVER
-        && tile.bornAt() > plan.draft.trim;
+    return tile.box().untilMillis() == Box.FOREVER && tile.bornAt() > plan.draft.trim;
+  }
+
+  /**
+   * Whether queries read its recent rows. The emptiest node may never have searched, and would slow
+   * them all. An older tile moves even if it is read a little, or it might never move.
+   */
+  private boolean isInWindows(Tile tile) {
+    Placement.Heat heat = placement.heatOf(tile);
+    long untilMillis = tile.box().untilMillis();
+    return heat.searching() > 0
+        && (untilMillis == Box.FOREVER
+            ? heat.writing() > 0
+            : untilMillis > nowMillis - RECENT_MILLIS);
   }
 
   private double ratio() {

@@ -102,7 +102,7 @@ public final class ReplicaPolicy implements Policy {
     excessSinceNanos = new HashMap<>();
     long now = context.nowNanos();
     for (Measure measure : List.of(Measure.HEAT, Measure.ROWS)) {
-      new Balancer(heartbeats, plan, measure)
+      new Balancer(heartbeats, plan, measure, context.env().wallClock().millis())
           .plan(
               tiles,
               node -> {
