@@ -58,16 +58,17 @@ public final class PeriodBuilder {
         : new PeriodBuilder(space, leafRows).build(period, Math.clamp(slices, 1, MOST_SLICES));
   }
 
-  /** The same for what stays of a run that has a period, with slices as thin as before. */
-  public static @Nullable Run trim(Run run, Box kept, int leafRows, Workspace space) {
+  /** The same for some rows of a run that has a period, with slices as thin as before. */
+  public static @Nullable Run trim(
+      Run run, RunSource rows, Box kept, int leafRows, Workspace space) {
     Cells cells = run.slabs();
     int cell = cells.period();
     Box period = Box.ALL.during(cells.timeMin(cell), cells.timeMax(cell) + 1);
     for (; cells.isDividedInTime(cell); cell = 0) {
       cells = new Cells(FAN_OUT).readChildren(run.image(), cells, cell);
     }
-    int slices = Math.ceilDiv(run.rowsIn(kept.intersect(period)), cells.count(0));
-    return merge(List.of(run), kept, period, slices, leafRows, space);
+    int slices = Math.ceilDiv(rows.rowsIn(kept.intersect(period)), cells.count(0));
+    return merge(List.of(rows), kept, period, slices, leafRows, space);
   }
 
   private Run build(Box period, int slices) {

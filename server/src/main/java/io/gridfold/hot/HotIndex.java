@@ -278,7 +278,8 @@ public final class HotIndex {
     endFront(left);
   }
 
-  private void endFront(SideRows left) {
+  /** Ends its slab, and gives its head's rows back. */
+  public void endFront(SideRows left) {
     if (front instanceof Front open) {
       open.finish();
       open.head()

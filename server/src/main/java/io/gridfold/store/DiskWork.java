@@ -7,6 +7,7 @@ import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Mappable;
 import io.gridfold.hot.TileSlab;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.ErasureFilter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,8 +18,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store's background work on its files, most urgent first: checkpoints, scrubbing, trimming and
- * compacting. Any thread may leave a request. Its job owns the plain fields.
+ * A store's background work on its files, most urgent first: checkpoints, scrubbing, sorting,
+ * trimming and compacting. Any thread may leave a request. Its job owns the plain fields.
  */
 final class DiskWork {
   private record Scrubbing(Scrub scrub, long bytes, CompletableFuture<Void> ended) {}
@@ -35,6 +36,11 @@ final class DiskWork {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Queue<Scrubbing> scrubs = new ConcurrentLinkedQueue<>();
   private volatile boolean closing;
+
+  /** From the first request until the drop. */
+  private volatile @Nullable Sorting sorting;
+
+  private volatile Sorting.@Nullable Request toSort;
 
   /** The box for which no segment is worth trimming. */
   private Box trimmedTo = Box.ALL;
@@ -76,6 +82,25 @@ final class DiskWork {
     return ended;
   }
 
+  CompletableFuture<Boolean> sort(ErasureFilter filter, boolean hurry) {
+    Sorting now = sorting;
+    if (now == null) {
+      now = new Sorting(filter, node, contents, folder, sealer, regrouping);
+      contents.setErasing(filter);
+      sorting = now;
+    }
+    var request = new Sorting.Request(now, hurry, new CompletableFuture<>());
+    toSort = request;
+    job.run();
+    return request.sorted();
+  }
+
+  void dropSorted() {
+    sorting = null;
+    toSort = null;
+    contents.dropDoomed();
+  }
+
   CompletableFuture<Void> close() {
     closing = true;
     job.run();
@@ -96,7 +121,14 @@ final class DiskWork {
       onDamage.accept(e);
     }
     regrouping.end();
+    giveUpSorting();
     return true;
+  }
+
+  private void giveUpSorting() {
+    if (toSort instanceof Sorting.Request request) {
+      request.sorted().complete(false);
+    }
   }
 
   private boolean takeMostUrgent() {
@@ -113,12 +145,16 @@ final class DiskWork {
       contents.close();
       closed.complete(null);
       scrubs.forEach(left -> left.ended.complete(null));
+      giveUpSorting();
       return false;
     }
     Box kept = contents.retained();
     return scrubSome(now.version())
         || dropOutside(now.version(), kept)
-        || (!hasSpilled() && !stalled && tidy(now.version(), kept));
+        || (toSort instanceof Sorting.Request asked
+            && !asked.sorted().isDone()
+            && asked.sorting().step(asked, job))
+        || (!hasSpilled() && !stalled && tidy(contents.workable(), kept));
   }
 
   /**
@@ -171,6 +207,11 @@ final class DiskWork {
     }
     stalled = false;
     contents.clearSealedMark(rows);
+    if (!mark.partway()
+        && sorting instanceof Sorting asked
+        && asked.filter.equals(mark.erasing())) {
+      asked.begin();
+    }
     mark.result().complete(checkpoint);
   }
 

@@ -43,10 +43,14 @@ final class Regrouping {
   /** The bounds of sources that could not be divided, since too many rows share an instant. */
   private final Set<Box> hopeless = new HashSet<>();
 
-  /** With a period it divides by place. Work of one segment has a turn of its own. */
+  /**
+   * With a period it divides by place. Work of one segment has a turn of its own. Forced work
+   * divides as it can, and never gives up.
+   */
   private record Work(
       List<? extends RunSource.Stored> sources,
       @Nullable Box period,
+      boolean forced,
       AtomicBoolean turn,
       ArrayDeque<PlaceSample> left,
       List<Segment> written) {}
@@ -64,28 +68,39 @@ final class Regrouping {
 
   /** Says whether it has begun. A node's stores take turns, since each needs room on the disk. */
   boolean beginInTime(List<? extends RunSource.Stored> sources, Box kept) {
+    return begin(sources, null, false, turnInTime(sources), 0, kept);
+  }
+
+  /** The same for sources that an erasure waits for. */
+  boolean beginForSorting(List<? extends RunSource.Stored> sources, Box kept) {
+    return begin(sources, null, true, turnInTime(sources), 0, kept);
+  }
+
+  private AtomicBoolean turnInTime(List<? extends RunSource.Stored> sources) {
     boolean small = RunSource.weight(sources) <= node.settings.segmentRows();
-    return begin(sources, null, small ? new AtomicBoolean() : node.regroupingInTime, 0, kept);
+    return small ? new AtomicBoolean() : node.regroupingInTime;
   }
 
   /** The same. This takes long, and so has turns apart. */
   boolean beginByPlace(OldHours.Period period, Box kept) {
-    return begin(period.sources(), period.times(), node.regroupingByPlace, SPARE_BYTES, kept);
+    return begin(
+        period.sources(), period.times(), false, node.regroupingByPlace, SPARE_BYTES, kept);
   }
 
   private boolean begin(
       List<? extends RunSource.Stored> sources,
       @Nullable Box period,
+      boolean forced,
       AtomicBoolean turn,
       long spareBytes,
       Box kept) {
     if (turn.get()
-        || sources.stream().anyMatch(source -> hopeless.contains(source.bounds()))
+        || (!forced && sources.stream().anyMatch(source -> hopeless.contains(source.bounds())))
         || folder.freeBytes() < ROOM_A_ROW * RunSource.weight(sources) + spareBytes
         || turn.getAndSet(true)) {
       return false;
     }
-    var begun = new Work(sources, period, turn, new ArrayDeque<>(), new ArrayList<>());
+    var begun = new Work(sources, period, forced, turn, new ArrayDeque<>(), new ArrayList<>());
     work = begun;
     begun.left.add(
         PlaceSample.of(sources, kept, Math.ceilDiv(node.settings.segmentRows(), POINTS_A_SEGMENT)));
@@ -106,19 +121,25 @@ final class Regrouping {
             .mapToDouble(one ->
                 (double) one.rowsIn(next.box()) * (double) one.weight() / Math.max(1, one.rows()))
             .sum();
-    if (weight <= node.settings.segmentRows()) {
+    boolean fits = weight <= node.settings.segmentRows();
+    List<PlaceSample> parts = fits ? List.of() : divide(now, next, weight);
+    if (fits || (now.forced && parts.isEmpty())) {
       return node.withRoomFor((long) weight, job, () -> write(now, now.left.remove().box()));
     }
-    int pieces = (int) Math.ceil(weight / (FILL * node.settings.segmentRows()));
-    double share = Math.floor(pieces / 2.0) / pieces;
     now.left.remove();
-    List<PlaceSample> parts = now.period == null ? next.divideInTime(share) : next.divide(share);
     parts.reversed().forEach(now.left::push);
     if (parts.isEmpty()) {
       now.sources.forEach(source -> hopeless.add(source.bounds()));
       end();
     }
     return true;
+  }
+
+  private List<PlaceSample> divide(Work now, PlaceSample rows, double weight) {
+    int pieces = (int) Math.ceil(weight / (FILL * node.settings.segmentRows()));
+    double share = Math.floor(pieces / 2.0) / pieces;
+    List<PlaceSample> inTime = now.period == null ? rows.divideInTime(share) : List.of();
+    return inTime.isEmpty() && (now.period != null || now.forced) ? rows.divide(share) : inTime;
   }
 
   private void write(Work now, Box box) {

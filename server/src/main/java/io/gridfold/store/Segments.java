@@ -1,5 +1,6 @@
 package io.gridfold.store;
 
+import io.gridfold.cell.Run;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Hold;
 import io.gridfold.hot.RunIndex;
@@ -7,6 +8,7 @@ import io.gridfold.reading.Box;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +37,17 @@ final class Segments extends AbstractList<Segment> {
   private Hold onFiles = Hold.NONE;
 
   Segments(List<? extends TileFile> files) {
+    this(files, Set.of());
+  }
+
+  /** Some runs are among its files, but not in the list. */
+  Segments(List<? extends TileFile> files, Set<Run> hidden) {
     this.files = List.copyOf(files);
-    all = ofKind(files, Segment.class).toList();
+    all = ofKind(files, Segment.class).filter(one -> !hidden.contains(one.run())).toList();
     head = ofKind(files, HeadFile.class).findAny().orElse(null);
     rows = all.stream().mapToLong(one -> one.run().rows()).sum();
-    otherRows = files.stream().mapToLong(TileFile::rows).sum() - rows;
+    otherRows =
+        files.stream().filter(file -> !(file instanceof Segment)).mapToLong(TileFile::rows).sum();
     bytes = files.stream().mapToLong(one -> one.file().bytes()).sum();
     fromMillis = all.stream().mapToLong(one -> one.run().bounds().fromMillis()).toArray();
     untilMillis = all.stream().mapToLong(one -> one.run().bounds().untilMillis()).toArray();

@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import io.gridfold.hot.ReplicaRank;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.ErasureFilter;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
 import java.util.List;
@@ -47,6 +48,20 @@ public interface TileStore {
    * stays at cut 0, so a checkpoint of a part is never taken for the whole.
    */
   void takeOver(StoredRows rows);
+
+  /**
+   * Sets the readings that match a filter apart, in the background, and changes no answer. No match
+   * may be added from the first call until {@link #dropSorted}, and each call has the same filter.
+   * The future says whether that is finished. If not, the store needs a checkpoint, room or time:
+   * ask again later, one at a time. Unless it must hurry, it spares slabs that queries need.
+   */
+  CompletableFuture<Boolean> sort(ErasureFilter filter, boolean hurry);
+
+  /**
+   * Leaves out what a finished {@link #sort} has set apart, as the first part of a cut: see {@link
+   * #addSome}. The files go at the first checkpoint after that cut.
+   */
+  void dropSorted();
 
   /** Whether some segments wait for a checkpoint between cuts. Until then none are merged. */
   boolean hasSpilled();

@@ -188,6 +188,10 @@ record Version(
         tails.unfoldedRows());
   }
 
+  Version with(TilePieces newPieces) {
+    return new Version(totalsCache, newPieces, tailRows, segments, hot, tails);
+  }
+
   Version with(Tails newTails) {
     return with(segments, hot, newTails);
   }
