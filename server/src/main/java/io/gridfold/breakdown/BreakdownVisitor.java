@@ -1,62 +1,50 @@
 package io.gridfold.breakdown;
 
-import static io.gridfold.breakdown.Tallies.KEY;
-import static io.gridfold.breakdown.Tallies.SUMMED;
-
 import io.gridfold.reading.Breakdown;
-import io.gridfold.reading.SensorNames;
 import io.gridfold.reading.Totals;
 import io.gridfold.walk.Cell;
 import io.gridfold.walk.Column;
 import io.gridfold.walk.Marks;
 import io.gridfold.walk.RowChunk;
+import io.gridfold.walk.ValueScale;
 import io.gridfold.walk.Visitor;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.IdentityHashMap;
-import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Works out each bucket's totals, and tallies its rows by value or by sensor. Once the tallies
- * outgrow their room it drops them, and goes on with the totals alone.
+ * outgrow their room, or the rows their limit, it drops them and goes on with the totals alone.
  */
 public final class BreakdownVisitor implements Visitor {
   /** With the tables' indexes and spare room, and the packed copy. */
-  public static final int HEAP_BYTES_A_WORD = 32;
+  static final int HEAP_BYTES_A_WORD = 32;
 
   /** Few of the usual thousand values then share a slot, which would cost a mispredicted branch. */
   private static final int VALUE_SLOTS = 16_384;
 
-  /** A cell's sensors have neighbouring codes, and seldom more than so many. */
-  private static final int RECENT = 16_384;
+  /** A bucket with fewer rows is not worth an array of counts. */
+  private static final int FEW_ROWS = 512;
 
   private static final int[] NO_OFFSETS = new int[RowChunk.MOST_ROWS];
 
   private final Breakdown asked;
   private final SearchRoom room;
   private final Totals totals;
-  private final Tallies byValue;
+  private final ValueTallies byValue;
+  private final Int2ObjectHashMap<ValueCounts> countsOfBuckets = new Int2ObjectHashMap<>();
+  private final SensorTallies bySensor;
+  private long countWords;
+  private long talliedRows;
+  private boolean full;
 
-  /** A key is the place of some names among the sources, followed by a code of theirs. */
-  private Tallies byCode = new Tallies(SUMMED, Tallies.FEW_SLOTS);
-
-  /** The same by distinct id, to which they move at the end, or when they grow large. */
-  private final Tallies bySensor = new Tallies(SUMMED, Tallies.FEW_SLOTS);
-
-  private final DistinctSensors sensors = new DistinctSensors();
-  private final List<SensorNames> sources = new ArrayList<>();
-  private final IdentityHashMap<SensorNames, Integer> placesOfSources = new IdentityHashMap<>();
-
-  /** By a code's low bits, the entry that was last added to. */
-  private final int[] recentEntries;
-
-  /** What has been read of the chunk in hand. */
-  private long @Nullable [] values;
+  /** What has been read of the chunk in hand. Its values are numbers on a scale, or else whole. */
+  private boolean isRead;
 
   private final int[] codes;
-  private long source;
-  private boolean full;
+  private final int[] numbers = new int[RowChunk.MOST_ROWS + Long.SIZE];
+  private @Nullable ValueScale scale;
+  private long @Nullable [] values;
 
   public BreakdownVisitor(int buckets, Breakdown asked) {
     this(buckets, asked, SearchRoom.UNBOUNDED);
@@ -66,9 +54,9 @@ public final class BreakdownVisitor implements Visitor {
     this.room = room;
     this.asked = asked;
     totals = new Totals(buckets);
-    byValue = new Tallies(Tallies.COUNTED, asked.byValue() ? VALUE_SLOTS : Tallies.FEW_SLOTS);
-    recentEntries = new int[asked.bySensor() ? RECENT : 0];
-    codes = new int[asked.bySensor() ? RowChunk.MOST_ROWS : 0];
+    byValue = new ValueTallies(asked.byValue() ? VALUE_SLOTS : ValueTallies.FEW_SLOTS);
+    bySensor = new SensorTallies(buckets);
+    codes = new int[asked.bySensor() ? numbers.length : 0];
   }
 
   @Override
@@ -83,70 +71,108 @@ public final class BreakdownVisitor implements Visitor {
 
   @Override
   public void beginChunk() {
-    values = null;
+    isRead = false;
   }
 
   @Override
   public void takeMarked(RowChunk chunk, long[] marks, int bucket) {
     chunk.addMarked(marks, totals, bucket);
-    tally(chunk, marks, bucket, NO_OFFSETS);
+    if (!full) {
+      read(chunk);
+      if (asked.byValue() && !countOnScale(marks, chunk.rows(), bucket)) {
+        countByHash(marks, chunk.rows(), bucket, NO_OFFSETS);
+      }
+      finish(chunk, marks, bucket, NO_OFFSETS);
+    }
   }
 
   @Override
   public void takeEach(RowChunk chunk, long[] marks, int firstBucket, int[] offsets) {
     chunk.addEach(marks, totals, firstBucket, offsets);
-    tally(chunk, marks, firstBucket, offsets);
+    if (!full) {
+      read(chunk);
+      if (asked.byValue()) {
+        countByHash(marks, chunk.rows(), firstBucket, offsets);
+      }
+      finish(chunk, marks, firstBucket, offsets);
+    }
   }
 
-  private void tally(RowChunk chunk, long[] marks, int firstBucket, int[] offsets) {
-    if (full) {
-      return;
+  private void read(RowChunk chunk) {
+    if (!isRead) {
+      if (asked.bySensor()) {
+        bySensor.begin(chunk.readSensors(codes));
+      }
+      scale = chunk.readNumbers(numbers);
+      values = scale == null ? chunk.read(Column.VALUE) : null;
+      isRead = true;
     }
-    long[] valuesE6 = values != null ? values : read(chunk);
-    for (int word = 0, words = Marks.words(chunk.rows()); word < words; word++) {
+  }
+
+  private long valueE6(int row) {
+    return scale != null
+        ? scale.baseE6() + scale.stepE6() * numbers[row]
+        : Objects.requireNonNull(values)[row];
+  }
+
+  private boolean countOnScale(long[] marks, int rows, int bucket) {
+    if (!(scale instanceof ValueScale known) || totals.count(bucket) < FEW_ROWS) {
+      return false;
+    }
+    ValueCounts counts = countsOfBuckets.computeIfAbsent(bucket, _ -> new ValueCounts());
+    countWords -= counts.words();
+    boolean covers = counts.cover(known, totals.count(bucket));
+    countWords += counts.words();
+    if (covers) {
+      counts.add(known, numbers, marks, rows);
+    }
+    return covers;
+  }
+
+  private void countByHash(long[] marks, int rows, int firstBucket, int[] offsets) {
+    for (int word = 0, words = Marks.words(rows); word < words; word++) {
       for (long rest = marks[word]; rest != 0; rest &= rest - 1) {
         int row = Long.SIZE * word + Long.numberOfTrailingZeros(rest);
-        int bucket = firstBucket + offsets[row];
-        if (asked.byValue()) {
-          byValue.addCount(byValue.entry(bucket, valuesE6[row]), 1);
-        }
-        if (asked.bySensor()) {
-          byCode.add(entryOf(codes[row], bucket), 1, valuesE6[row] >> 63, valuesE6[row]);
-        }
+        byValue.add(firstBucket + offsets[row], valueE6(row), 1);
       }
     }
-    if (byCode.used() > Math.min(asked.mostWords(), room.assuredWords()) / 4) {
-      name();
+  }
+
+  private void addBySensor(long[] marks, int rows, int firstBucket, int[] offsets) {
+    SensorSums sums = bySensor.sums;
+    for (int word = 0, words = Marks.words(rows); word < words; word++) {
+      for (long rest = marks[word]; rest != 0; rest &= rest - 1) {
+        int row = Long.SIZE * word + Long.numberOfTrailingZeros(rest);
+        sums.add(bySensor.entry(firstBucket + offsets[row], codes[row]), valueE6(row));
+      }
     }
+  }
+
+  private void finish(RowChunk chunk, long[] marks, int firstBucket, int[] offsets) {
+    long spareWords = Math.min(asked.mostWords(), room.assuredWords());
+    if (asked.bySensor()) {
+      addBySensor(marks, chunk.rows(), firstBucket, offsets);
+      bySensor.mergeBeyond(spareWords / 2);
+    }
+    if (countWords / 4 > spareWords) {
+      moveCounts();
+    }
+    talliedRows += Marks.count(marks, chunk.rows());
     full = isTooLong();
   }
 
+  private void moveCounts() {
+    countsOfBuckets.forEachInt((bucket, counts) -> counts.moveTo(byValue, bucket));
+    countsOfBuckets.clear();
+    countWords = 0;
+  }
+
+  /** Counts need no index, spare room or copy. */
   private boolean isTooLong() {
-    long words = (long) byValue.used() + bySensor.used() + sensors.words();
-    return full || words > asked.mostWords() || !room.growTo(words);
-  }
-
-  private long[] read(RowChunk chunk) {
-    if (asked.bySensor()) {
-      SensorNames names = chunk.readSensors(codes);
-      source = placesOfSources.computeIfAbsent(names, _ -> sources.size());
-      if (source == sources.size()) {
-        sources.add(names);
-      }
-    }
-    values = chunk.read(Column.VALUE);
-    return values;
-  }
-
-  private int entryOf(int code, int bucket) {
-    long key = source << Integer.SIZE | Integer.toUnsignedLong(code);
-    int entry = recentEntries[code & (RECENT - 1)];
-    long[] words = byCode.words();
-    if (words[entry + KEY] != key || Tallies.bucket(words, entry) != bucket || byCode.used() == 0) {
-      entry = byCode.entry(bucket, key);
-      recentEntries[code & (RECENT - 1)] = entry;
-    }
-    return entry;
+    return full
+        || talliedRows > Breakdown.mostRows(asked.bySensor())
+        || byValue.used + bySensor.leastWords() > asked.mostWords()
+        || !room.growTo(byValue.used + bySensor.words() + countWords / 4);
   }
 
   @Override
@@ -156,38 +182,12 @@ public final class BreakdownVisitor implements Visitor {
 
   /** For {@link TileTallies}. */
   public long[] pack() {
-    name();
+    if (!full) {
+      moveCounts();
+      bySensor.merge();
+    }
     return isTooLong()
         ? TileTallies.packTotals(totals)
-        : TileTallies.pack(totals, byValue, bySensor, sensors);
-  }
-
-  /** Reads the codes' ids, each once and in the order of their files. */
-  private void name() {
-    long[] words = byCode.words();
-    long[] keys = new long[byCode.used() / SUMMED];
-    Arrays.setAll(keys, at -> words[SUMMED * at + KEY]);
-    Arrays.sort(keys);
-    int[] numbers = new int[keys.length];
-    int distinct = 0;
-    for (long key : keys) {
-      if (distinct == 0 || key != keys[distinct - 1]) {
-        numbers[distinct] = (int) key;
-        keys[distinct++] = key;
-      }
-    }
-    for (int from = 0, until = 0; from < distinct; from = until) {
-      int place = (int) (keys[from] >> Integer.SIZE);
-      while (until < distinct && keys[until] >> Integer.SIZE == place) {
-        until++;
-      }
-      sensors.number(sources.get(place), numbers, from, until);
-    }
-    for (int entry = 0; entry < byCode.used(); entry += SUMMED) {
-      int number = numbers[Arrays.binarySearch(keys, 0, distinct, words[entry + KEY])];
-      bySensor.add(bySensor.entry(Tallies.bucket(words, entry), number), words, entry);
-    }
-    byCode = new Tallies(SUMMED, Tallies.FEW_SLOTS);
-    Arrays.fill(recentEntries, 0);
+        : TileTallies.pack(totals, byValue, bySensor.sums, bySensor.sensors);
   }
 }

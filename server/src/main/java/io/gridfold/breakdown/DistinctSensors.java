@@ -9,12 +9,12 @@ import io.gridfold.reading.SensorNames;
 final class DistinctSensors {
   final Sensors table = Sensors.expecting(0, 0);
 
-  /** Replaces a range of codes by their ids' numbers. */
-  void number(SensorNames names, int[] codes, int from, int until) {
-    int[] some = new int[Math.min(Sensors.BATCH, until - from)];
+  /** Replaces the first so many codes by their ids' numbers. */
+  void number(SensorNames names, int[] codes, int until) {
+    int[] some = new int[Math.min(Sensors.BATCH, until)];
     byte[] text = new byte[some.length * Rows.MAX_SENSOR_BYTES];
     int[] offsets = new int[some.length + 1];
-    for (int at = from; at < until; at += some.length) {
+    for (int at = 0; at < until; at += some.length) {
       Turn.giveWay();
       int count = Math.min(some.length, until - at);
       System.arraycopy(codes, at, some, 0, count);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlaceTallies {
   final List<TileTallies> tiles;
+  private final SensorSums sums = new SensorSums();
 
   /** By tile and by its code, a number that a sensor has in all of them. */
   private int @Nullable [][] numbers;
@@ -18,17 +19,30 @@ public final class PlaceTallies {
     this.tiles = tiles;
   }
 
-  int[] sensorNumbers(int tile) {
+  /** An entry for each sensor in a range of buckets. The next call uses them again. */
+  SensorSums sensorsIn(int fromBucket, int untilBucket) {
     if (numbers == null) {
       var sensors = new DistinctSensors();
-      numbers = tiles.stream().map(one -> number(one, sensors)).toArray(int[][]::new);
+      numbers = tiles.stream().map(tile -> number(tile, sensors)).toArray(int[][]::new);
     }
-    return numbers[tile];
+    sums.clear();
+    for (int index = 0; index < tiles.size(); index++) {
+      TileTallies tile = tiles.get(index);
+      int end = tile.first(tile.sensorsAt, tile.idsAt, sums.width, untilBucket);
+      int first = tile.first(tile.sensorsAt, end, sums.width, fromBucket);
+      for (int at = first; at < end; at += sums.width) {
+        sums.merge(0, numbers[index][SensorSums.sensor(tile.words, at)], tile.words, at);
+      }
+    }
+    return sums;
   }
 
-  private static int[] number(TileTallies tile, DistinctSensors sensors) {
+  /** A tile's own codes are distinct already. */
+  private int[] number(TileTallies tile, DistinctSensors sensors) {
     int[] codes = IntStream.range(0, tile.sensors()).toArray();
-    sensors.number(tile, codes, 0, codes.length);
+    if (tiles.size() > 1) {
+      sensors.number(tile, codes, codes.length);
+    }
     return codes;
   }
 }

@@ -39,10 +39,11 @@ public final class TileTallies implements SensorNames {
     return words;
   }
 
-  static long[] pack(Totals totals, Tallies byValue, Tallies bySensor, DistinctSensors sensors) {
+  /** The entries by sensor are in order of bucket. */
+  static long[] pack(Totals totals, Entries byValue, Entries bySensor, DistinctSensors sensors) {
     long[] own = totals.pack();
-    int sensorsAt = own.length + byValue.used();
-    int idsAt = sensorsAt + bySensor.used();
+    int sensorsAt = own.length + byValue.used;
+    int idsAt = sensorsAt + bySensor.used;
     int count = sensors.table.size();
     long[] words = Arrays.copyOf(own, idsAt + sensors.words() + TRAILER);
     System.arraycopy(
@@ -51,8 +52,12 @@ public final class TileTallies implements SensorNames {
         words,
         words.length - TRAILER,
         TRAILER);
-    byValue.copyTo(words, own.length, totals.buckets());
-    bySensor.copyTo(words, sensorsAt, totals.buckets());
+    int at = own.length;
+    for (int entry : byValue.byBucket(totals.buckets())) {
+      System.arraycopy(byValue.words, entry, words, at, byValue.width);
+      at += byValue.width;
+    }
+    System.arraycopy(bySensor.words, 0, words, sensorsAt, bySensor.used);
     var packed = new TileTallies(words);
     int[] offsets = sensors.table.offsets();
     MemorySegment.copy(offsets, 0, packed.ids, ValueLayout.JAVA_INT, 0, count + 1);
@@ -63,6 +68,11 @@ public final class TileTallies implements SensorNames {
 
   public void addTotalsTo(Totals totals) {
     totals.addPacked(Arrays.copyOf(words, valuesAt));
+  }
+
+  /** How many rows its totals count. */
+  public long rows() {
+    return Totals.countOfPacked(words, valuesAt);
   }
 
   /** Whether they outgrew their room, so that it has only totals. */
@@ -88,7 +98,7 @@ public final class TileTallies implements SensorNames {
     int low = 0;
     for (int high = (until - from) / width; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (Tallies.bucket(words, from + width * middle) < bucket) {
+      if (Entries.bucket(words, from + width * middle) < bucket) {
         low = middle + 1;
       } else {
         high = middle;

@@ -3,6 +3,7 @@ package io.gridfold.query;
 import io.gridfold.admission.Asker;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
+import io.gridfold.breakdown.TallyMemory;
 import io.gridfold.breakdown.TileTallies;
 import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
@@ -33,7 +34,7 @@ final class AggregateQuestion implements Question {
   private final List<NodeId> nodes = new ArrayList<>(2);
 
   /** Null unless some part has a breakdown. */
-  private final TallyRoom.@Nullable Held tallies;
+  private final @Nullable HeldTallies tallies;
 
   private long cut;
 
@@ -44,7 +45,7 @@ final class AggregateQuestion implements Question {
       String dataset,
       List<Buckets> parts,
       int mostShares,
-      TallyRoom room,
+      TallyMemory memory,
       CompletableFuture<Service.Answer> future) {
     this.loop = loop;
     this.asker = asker;
@@ -52,8 +53,8 @@ final class AggregateQuestion implements Question {
     this.dataset = dataset;
     this.parts = parts;
     this.future = future;
-    tallies = hasBreakdown(parts) ? room.new Held(parts.size()) : null;
-    if (tallies instanceof TallyRoom.Held held) {
+    tallies = hasBreakdown(parts) ? new HeldTallies(memory, parts.size()) : null;
+    if (tallies instanceof HeldTallies held) {
       var _ = future.whenComplete((_, _) -> held.close());
     }
   }

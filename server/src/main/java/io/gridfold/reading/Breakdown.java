@@ -11,6 +11,11 @@ public record Breakdown(boolean byValue, boolean bySensor, long[] stretchesMilli
   /** It keeps a tile's answer well within one message. */
   public static final int MOST_WORDS = 32 << 20;
 
+  /** How many rows one request may tally: about two seconds of one core. */
+  public static long mostRows(boolean bySensor) {
+    return bySensor ? 200_000_000 : 1_000_000_000;
+  }
+
   public Breakdown within(long words) {
     return new Breakdown(byValue, bySensor, stretchesMillis, (int) Math.min(mostWords, words));
   }

@@ -131,6 +131,15 @@ public final class Totals {
     }
   }
 
+  /** All the buckets' counts, where so many words begin with what {@link #pack} gave. */
+  public static long countOfPacked(long[] packed, int words) {
+    long count = 0;
+    for (int at = WORK_FIELDS; at < words; at += 1 + FIELDS) {
+      count += packed[at + 1 + COUNT];
+    }
+    return count;
+  }
+
   public long count(int bucket) {
     return slots[bucket * FIELDS + COUNT];
   }

@@ -3,6 +3,7 @@ package io.gridfold.walk;
 import io.gridfold.reading.SensorNames;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Points;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cell whose rows can be read, as columns. A structure may work on its own encoding, or else
@@ -71,6 +72,14 @@ public abstract class RowChunk extends Cell {
 
   /** Each row's field. The array is valid until the thread next reads this column of a chunk. */
   public abstract long[] read(int column);
+
+  /**
+   * Gives each row's value as a number on a scale, or returns null if they are not held so. The
+   * array has 64 places to spare.
+   */
+  public @Nullable ValueScale readNumbers(int[] numbers) {
+    return null;
+  }
 
   protected abstract void readPlaces(Points points);
 

@@ -243,12 +243,20 @@ class RouterIT {
             .series(Duration.ofSeconds(10_000), Duration.ofSeconds(1));
     var bySensor = assertThrows(GridfoldException.class, () -> ask(overlapping.withSensors()));
     assertTrue(
-        bySensor.status() == 413 && bySensor.getMessage().contains("20010000"),
+        bySensor.status() == 413 && bySensor.getMessage().contains("20000000 distinct"),
         bySensor::getMessage);
     var byValue = assertThrows(GridfoldException.class, () -> ask(overlapping.percentiles(50)));
     assertTrue(
         byValue.status() == 413 && byValue.getMessage().contains("1000000 distinct"),
         byValue::getMessage);
+    client.write(
+        "many",
+        IntStream.range(2_001, 20_001)
+            .mapToObj(car -> new Reading("car-" + car, START, 1, 2, car))
+            .toList());
+    var byRows = assertThrows(GridfoldException.class, () -> ask(overlapping.withSensors()));
+    assertTrue(
+        byRows.status() == 413 && byRows.getMessage().contains("200010000"), byRows::getMessage);
   }
 
   @Test

@@ -13,6 +13,8 @@ import io.gridfold.region.Points;
 import io.gridfold.walk.Column;
 import io.gridfold.walk.Marks;
 import io.gridfold.walk.RowChunk;
+import io.gridfold.walk.ValueScale;
+import org.jspecify.annotations.Nullable;
 
 /** A range of a slab's rows, which are tested and added up where they lie. One thread uses it. */
 abstract class SlabChunk extends RowChunk {
@@ -127,6 +129,15 @@ abstract class SlabChunk extends RowChunk {
       fields[row] = base + step * Packed.get(packed, row);
     }
     return fields;
+  }
+
+  @Override
+  public final @Nullable ValueScale readNumbers(int[] numbers) {
+    if (code.isWide()) {
+      return null;
+    }
+    Kernels.packed().unpack(readable(Stripes.NUMBERS), rows(), 0, numbers);
+    return new ValueScale(code.baseE6(), code.stepE6(), code.width());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.gridfold.http.exchange;
 
+import io.gridfold.admission.LargeReads;
 import io.gridfold.api.Service;
 import io.gridfold.http.client.Client;
 import io.gridfold.http.client.ClientAddress;
@@ -232,6 +233,11 @@ final class Exchange {
   /** See {@code FairWork.inTurns}. Any thread may call this. */
   public void computeInTurns(BooleanSupplier turn) {
     shared.longWork.inTurns(client, turn);
+  }
+
+  /** Bounds the node's requests that tally rows. */
+  public LargeReads tallying() {
+    return shared.tallying;
   }
 
   /** Cancelling would not stop the work, which holds its memory until it ends. */

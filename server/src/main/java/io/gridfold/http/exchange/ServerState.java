@@ -1,5 +1,6 @@
 package io.gridfold.http.exchange;
 
+import io.gridfold.admission.LargeReads;
 import io.gridfold.api.Service;
 import io.gridfold.env.Meters;
 import io.gridfold.http.client.Account;
@@ -47,6 +48,9 @@ public final class ServerState {
   /** For adding up tallies. They queue apart, so that no write waits behind its own client's. */
   final FairWork longWork;
 
+  /** The requests that tally rows, from their arrival until they have been added up. */
+  final LargeReads tallying;
+
   private final FairWork quickWork;
   private final FairWork bulkWork;
 
@@ -65,6 +69,7 @@ public final class ServerState {
     int cores = Runtime.getRuntime().availableProcessors();
     // Two that shared a thread would both be late.
     longWork = new FairWork(settings.bulkWork(), Math.ceilDiv(cores, 2));
+    tallying = new LargeReads(System::nanoTime, cores);
     quickWork = new FairWork(settings.quickWork(), cores);
     bulkWork = new FairWork(settings.bulkWork(), cores);
   }

@@ -16,8 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -190,58 +190,41 @@ public final class AggregateQuery {
     return figures() * TEXT_BYTES_A_WINDOW + echoedBytes() + extraBytes();
   }
 
-  /** Before a scan it asks for the totals, which show quickly whether that would be too long. */
   CompletableFuture<Answered> ask(Service service, Exchange exchange, long waitedNanos) {
-    var whole = new CompletableFuture<Answered>();
-    String token = exchange.client.tokenName();
-    CompletableFuture<Service.Answer> totals =
-        service.aggregate(dataset, parts(null), token, waitedNanos);
+    var steps = new QuerySteps<Answered>(service, exchange, dataset, waitedNanos);
     if (extras.isEmpty()) {
-      then(
-          whole,
-          totals,
-          answer -> whole.complete(new Answered(answer, place -> figuresOf(answer, place))));
-      return whole;
+      steps.ask(
+          parts(null),
+          answer -> steps.whole.complete(new Answered(answer, place -> figuresOf(answer, place))));
+    } else if (steps.admitToTally()) {
+      steps.ask(scope.around(edges), boxes -> tallyIfFew(steps, boxes));
     }
-    long arrivedAtNanos = System.nanoTime() - waitedNanos;
-    Breakdown breakdown =
-        new Breakdown(
-                !extras.percentiles().isEmpty(),
-                extras.sensors(),
-                windows.stretches(),
-                Breakdown.MOST_WORDS)
-            .within(exchange.lease.mostBytes() / (1 + Tallying.COPIES) / Long.BYTES);
-    Consumer<Service.Answer> addUp =
-        answer ->
-            new Tallying(scope, windows, extras, answer, requireFew(answer), whole)
-                .start(exchange, arrivedAtNanos + Tallying.MOST_NANOS);
-    then(
-        whole,
-        totals,
-        first -> {
-          var _ = requireFew(first);
-          long sinceNanos = System.nanoTime() - arrivedAtNanos;
-          then(whole, service.aggregate(dataset, parts(breakdown), token, sinceNanos), addUp);
-        });
-    return whole;
+    return steps.whole;
   }
 
-  /** Goes on after a step. A failure ends the whole, and the end of the whole cancels the step. */
-  private static <T> void then(
-      CompletableFuture<?> whole, CompletableFuture<T> step, Consumer<T> next) {
-    var _ = whole.handle((_, _) -> step.cancel(false));
-    var _ =
-        step.handle((result, failure) -> {
-          if (failure != null) {
-            return whole.completeExceptionally(failure);
-          }
-          try {
-            next.accept(result);
-            return true;
-          } catch (RuntimeException thrown) {
-            return whole.completeExceptionally(thrown);
-          }
-        });
+  /**
+   * The totals of plain boxes show at once that most questions are small enough. Counting only the
+   * selected readings may cost half as much as tallying them, so it is done only if these do not.
+   */
+  private void tallyIfFew(QuerySteps<Answered> steps, Service.Answer boxes) {
+    Totals inWindows = inWindows(Figures.addParts(boxes));
+    long readings = IntStream.range(0, inWindows.buckets()).mapToLong(inWindows::count).sum();
+    if (readings * scope.layers() <= Breakdown.mostRows(extras.sensors())) {
+      tally(steps);
+    } else {
+      steps.ask(
+          parts(null),
+          selected -> {
+            var _ = requireFew(selected);
+            tally(steps);
+          });
+    }
+  }
+
+  private void tally(QuerySteps<Answered> steps) {
+    steps.ask(
+        parts(steps.fitting(extras.breakdown(windows))),
+        answer -> new Tallying(scope, windows, extras, answer, requireFew(answer)).start(steps));
   }
 
   private List<Buckets> parts(@Nullable Breakdown breakdown) {
@@ -257,6 +240,10 @@ public final class AggregateQuery {
         scope.features() instanceof Features features
             ? features.groups.spans(answer.totals(), place, windows.spans(edges))
             : Figures.addParts(answer);
+    return inWindows(spans);
+  }
+
+  private Totals inWindows(Totals spans) {
     return windows.ranges().size() == 1 ? spans : windows.combine(edges, spans);
   }
 

@@ -8,6 +8,7 @@ import io.gridfold.breakdown.WindowTallies.MiddleSensor;
 import io.gridfold.http.text.HttpError;
 import io.gridfold.http.text.Parameters;
 import io.gridfold.input.text.Decimals;
+import io.gridfold.reading.Breakdown;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
@@ -21,15 +22,17 @@ import java.util.stream.Stream;
  */
 record Extras(List<Integer> percentiles, boolean sensors) {
   static final Extras NONE = new Extras(List.of(), false);
-  static final int MOST_PAIRS = 1_000_000;
+
+  /** Distinct pairs of a window and a value, or a sensor, that one request may add up. */
+  private static final int MOST_VALUE_PAIRS = 1_000_000;
+
+  private static final int MOST_SENSOR_PAIRS = 20_000_000;
 
   /** How many times a request with any counts against its token's rate. */
   static final int WEIGHT = 10;
 
   private static final int MOST_PERCENTILES = 9;
   private static final int WHOLE = 10_000;
-  private static final long MOST_READINGS_BY_SENSOR = 20_000_000;
-  private static final long MOST_READINGS_BY_VALUE = 100_000_000;
   private static final Pattern PERCENTILE = Pattern.compile("\\d{1,3}(\\.\\d{1,2})?");
 
   static Extras parse(Parameters parameters) {
@@ -78,9 +81,14 @@ record Extras(List<Integer> percentiles, boolean sensors) {
         .toList();
   }
 
+  Breakdown breakdown(Windows windows) {
+    return new Breakdown(
+        !percentiles.isEmpty(), sensors, windows.stretches(), Breakdown.MOST_WORDS);
+  }
+
   /** Throws a 413 if windows with so many readings together are too many to scan. */
   void requireFew(long readings) {
-    long most = sensors ? MOST_READINGS_BY_SENSOR : MOST_READINGS_BY_VALUE;
+    long most = Breakdown.mostRows(sensors);
     if (readings > most) {
       throw tooLarge(
           "%s may scan %d readings, but the windows' counts add up to %d"
@@ -93,12 +101,19 @@ record Extras(List<Integer> percentiles, boolean sensors) {
         HttpError.Code.TOO_LARGE, limit + "; ask for a smaller place or a shorter time");
   }
 
+  /** How many distinct pairs the windows so far have had. */
+  static final class Pairs {
+    private long ofValues;
+    private long ofSensors;
+  }
+
   /**
    * Adds the figures of a window with so many readings to a list, each as a number's text or as
-   * nothing for null. It returns how many distinct values it met.
+   * nothing for null. Throws a 413 once there have been too many pairs.
    */
-  int addFigures(WindowTallies window, long count, List<String> figures) {
+  void addFigures(WindowTallies window, long count, List<String> figures, Pairs pairs) {
     Distribution values = count == 0 || percentiles.isEmpty() ? null : window.distribution();
+    pairs.ofValues += values == null ? 0 : values.valuesE6().length;
     for (int hundredths : percentiles) {
       figures.add(
           values == null ? "" : Decimals.value(values.at(Math.ceilDiv(hundredths * count, WHOLE))));
@@ -107,9 +122,16 @@ record Extras(List<Integer> percentiles, boolean sensors) {
       figures.addAll(List.of("0", ""));
     } else if (sensors) {
       MiddleSensor middle = window.middleSensor();
+      pairs.ofSensors += middle.sensors();
       figures.add(Integer.toString(middle.sensors()));
       figures.add(Figures.averageText(middle.sumE6(), middle.count()));
     }
-    return values == null ? 0 : values.valuesE6().length;
+    String limit = "%s may count %d distinct pairs of window and %s, but this has more";
+    if (pairs.ofValues > MOST_VALUE_PAIRS) {
+      throw tooLarge(limit.formatted("percentiles", MOST_VALUE_PAIRS, "value"));
+    }
+    if (pairs.ofSensors > MOST_SENSOR_PAIRS) {
+      throw tooLarge(limit.formatted("with=sensors", MOST_SENSOR_PAIRS, "sensor"));
+    }
   }
 }

@@ -5,6 +5,7 @@ import static io.gridfold.region.Region.HEAP_BYTES_A_CORNER;
 
 import io.gridfold.http.client.MemoryBudget;
 import io.gridfold.http.exchange.KnownTags;
+import io.gridfold.http.exchange.ServerState;
 import io.gridfold.http.query.Features.Feature;
 import io.gridfold.http.query.GeoJsonObject.Nest;
 import io.gridfold.http.text.HttpError;
@@ -57,6 +58,7 @@ final class GeoJsonRegions {
   private int depth;
 
   private boolean inFeature;
+  private long owedBytes;
 
   GeoJsonRegions(int windows, KnownTags tags, MemoryBudget.Lease lease) {
     this.tags = tags;
@@ -77,6 +79,7 @@ final class GeoJsonRegions {
       if (!top.hasFeatures) {
         add(top);
       }
+      lease.grow(owedBytes);
       return features;
     } catch (BadInputException e) {
       String where = inFeature ? "the feature at index " + features.size() : "the GeoJSON body";
@@ -86,12 +89,21 @@ final class GeoJsonRegions {
     }
   }
 
+  /** Each change of a lease takes a lock and sorts the clients, so small ones wait for more. */
+  private void charge(long bytes) {
+    owedBytes += bytes;
+    if (owedBytes >= ServerState.INLINE_BYTES) {
+      lease.grow(owedBytes);
+      owedBytes = 0;
+    }
+  }
+
   private GeoJsonObject object(JsonParser in, boolean top) {
     expect(in, JsonToken.START_OBJECT, "an object");
     var members = new GeoJsonObject();
     var seen = new HashSet<String>();
     if (++depth > 3) {
-      lease.grow(HEAP_BYTES_AN_OBJECT);
+      charge(HEAP_BYTES_AN_OBJECT);
     }
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       JsonToken value = in.nextToken();
@@ -140,7 +152,7 @@ final class GeoJsonRegions {
     var geometries = new ArrayList<GeoJsonObject>();
     while (in.nextToken() != JsonToken.END_ARRAY) {
       GeoJsonObject geometry = object(in, false);
-      lease.grow(depth < 3 ? HEAP_BYTES_AN_OBJECT : 0);
+      charge(depth < 3 ? HEAP_BYTES_AN_OBJECT : 0);
       if (geometry.coordinates == null && geometry.geometries == null) {
         throw new BadInputException("a geometry has no coordinates");
       }
@@ -191,7 +203,7 @@ final class GeoJsonRegions {
     if (brackets == MOST_DEPTH) {
       throw new BadInputException("its coordinates are nested to the wrong depth");
     }
-    lease.grow(HEAP_BYTES_AN_OBJECT);
+    charge(HEAP_BYTES_AN_OBJECT);
     var inner = new ArrayList<Nest>();
     do {
       expect(in, JsonToken.START_ARRAY, "an array of coordinates");
@@ -230,7 +242,7 @@ final class GeoJsonRegions {
     boolean closed = count > 2 && Arrays.equals(line, 0, 2, line, 2 * count - 2, 2 * count);
     corners += closed ? count - 1 : count;
     requireRoomFor(0);
-    lease.grow((long) HEAP_BYTES_A_CORNER * count);
+    charge((long) HEAP_BYTES_A_CORNER * count);
     return Arrays.copyOf(line, 2 * count);
   }
 
@@ -280,14 +292,14 @@ final class GeoJsonRegions {
 
   private Where where(String text) {
     Where where = tags.where(text);
-    lease.grow(
+    charge(
         HEAP_BYTES_AN_OBJECT + 20L * (where.angleEdges().size() + where.combinationEdges().size()));
     return where;
   }
 
   /** Its corners have been leased once, as they were read. */
   private Stroke leased(Stroke stroke) {
-    lease.grow(stroke.heapBytes() - (long) HEAP_BYTES_A_CORNER * stroke.cornersE7().length / 2);
+    charge(stroke.heapBytes() - (long) HEAP_BYTES_A_CORNER * stroke.cornersE7().length / 2);
     return stroke;
   }
 
@@ -306,7 +318,7 @@ final class GeoJsonRegions {
   }
 
   private String text(JsonParser in) {
-    lease.grow(2L * in.getStringLength());
+    charge(2L * in.getStringLength());
     return in.getString();
   }
 

@@ -28,6 +28,14 @@ final class RegionGroups {
   /** Each region's position along the curve. */
   private final int[] ranks;
 
+  /**
+   * Boxes that hold all the regions, and about how many regions hold each of their readings. Many
+   * regions get one box, since their groups' boxes overlap.
+   */
+  final List<Box> around;
+
+  final double layers;
+
   /** There is a where for each region, or none at all. */
   RegionGroups(List<Region> regions, List<Where> wheres) {
     long[] order = new long[regions.size()];
@@ -50,6 +58,19 @@ final class RegionGroups {
     if (groups.isEmpty()) {
       groups.add(new Group(List.of(), List.of(), new Box(0, 0, 0, 0, 0, 0)));
     }
+    if (groupSize < Selection.MAX_REGIONS) {
+      around = groups.stream().map(Group::bounds).toList();
+      layers = groupSize;
+    } else {
+      Extent all = regions.stream().map(Region::bounds).reduce(Extent::union).orElseThrow();
+      around = List.of(Box.of(all));
+      layers =
+          Math.max(1, regions.stream().mapToDouble(one -> area(one.bounds())).sum() / area(all));
+    }
+  }
+
+  private static double area(Extent place) {
+    return (1.0 + place.east() - place.west()) * (1.0 + place.north() - place.south());
   }
 
   private static int alongCurve(Extent place) {

@@ -153,4 +153,20 @@ public record Scope(
         ? parts
         : parts.stream().map(part -> part.selecting(selection)).toList();
   }
+
+  /** Plain boxes that hold all its places, with a bucket for each span of time. */
+  List<Buckets> around(long[] timeEdgesMillis) {
+    if (features == null) {
+      return area.divide(1, 1, timeEdgesMillis);
+    }
+    return features.groups.around.stream()
+        .map(Buckets::of)
+        .map(place -> new Buckets(place.lonEdgesE7(), place.latEdgesE7(), timeEdgesMillis))
+        .toList();
+  }
+
+  /** About how many times its places hold each reading of those boxes. */
+  double layers() {
+    return features == null ? 1 : features.groups.layers;
+  }
 }

@@ -3,8 +3,9 @@ package io.gridfold.tile.read;
 import io.gridfold.admission.Asker;
 import io.gridfold.admission.LargeReads;
 import io.gridfold.admission.QueryGate;
-import io.gridfold.breakdown.BreakdownVisitor;
+import io.gridfold.breakdown.TallyMemory;
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.MemoryQueue;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.OutdatedException;
 import io.gridfold.env.Pacer;
@@ -54,7 +55,7 @@ public final class Aggregator {
 
   private final Pacer sweeper;
   private final RegionRoom regions;
-  private final TallyPool tallies;
+  private final TallyMemory tallies;
   private final SearchSamples samples;
   private final LongConsumer timer;
   private final LongConsumer turnedAwayCounter;
@@ -73,7 +74,7 @@ public final class Aggregator {
     turnedLarge = new LargeReads(context::nowNanos, cores);
     sweeper = new Pacer(context.loop(), () -> SWEEP_NANOS, this::sweep);
     regions = new RegionRoom(memoryBytes);
-    tallies = new TallyPool(memoryBytes / 4 / BreakdownVisitor.HEAP_BYTES_A_WORD, cores);
+    tallies = new TallyMemory(memoryBytes, cores);
     samples = new SearchSamples(context);
     timer =
         context.timer(
@@ -86,6 +87,10 @@ public final class Aggregator {
 
   public QueryGate gate() {
     return gate;
+  }
+
+  public TallyMemory tallyMemory() {
+    return tallies;
   }
 
   public LargeReads largeReads() {
@@ -149,10 +154,10 @@ public final class Aggregator {
 
   /** Searches one share. A damaged replica is reported, and its share is absent. */
   public Result compute(Pinned pinned, List<Buckets> parts) {
-    return compute(pinned, parts, new TallyPool.Borrower());
+    return compute(pinned, parts, tallies.claim());
   }
 
-  private Result compute(Pinned pinned, List<Buckets> parts, TallyPool.Borrower read) {
+  private Result compute(Pinned pinned, List<Buckets> parts, MemoryQueue.Claim read) {
     if (!(pinned.version() instanceof TileVersion version)) {
       return Result.of(pinned.share(), Outcome.OUTDATED);
     }
@@ -163,7 +168,7 @@ public final class Aggregator {
     long[] packed;
     try (var room = tallies.new Loan(read)) {
       packed = version.packed(pinned.share().clip(), buckets, room);
-    } catch (TallyPool.Crowded _) {
+    } catch (TallyMemory.Crowded _) {
       return Result.of(pinned.share(), Outcome.OVERLOADED);
     } catch (DamagedFileException damage) {
       context.loop().execute(() -> pinned.onDamage().accept(damage));
@@ -194,7 +199,7 @@ public final class Aggregator {
     private final AtomicInteger begun = new AtomicInteger();
     private final AtomicInteger finished = new AtomicInteger();
     private final AtomicBoolean ended = new AtomicBoolean();
-    private final TallyPool.Borrower borrower = new TallyPool.Borrower();
+    private final MemoryQueue.Claim borrower = tallies.claim();
     private final long regionBytes;
 
     /** The turns under way, and the job itself until it ends. The last gives its room back. */

@@ -3,6 +3,7 @@ package io.gridfold.http.query;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.admission.LargeReads;
 import io.gridfold.env.Meters;
 import io.gridfold.env.Tuning;
 import io.gridfold.http.MemoryService;
@@ -92,7 +93,7 @@ class TallyingTest {
     long usedBefore = shared.memory.usedBytes();
     var asked =
         AggregateQuery.parse(exchange, service, parameters)
-            .ask(service, exchange, Tallying.MOST_NANOS - leftNanos);
+            .ask(service, exchange, QuerySteps.MOST_NANOS - leftNanos);
     TestNode.eventually(
         "its tallies are leased",
         () -> asked.isDone() || (shared.memory.usedBytes() > usedBefore && !pool.isEmpty()));
@@ -159,5 +160,27 @@ class TallyingTest {
     var late = ask("1s", -1);
     finish();
     assertEquals(429, HttpError.of(late.exceptionNow()).code.status);
+  }
+
+  @Test
+  void aRequestKeepsOnePlaceUntilItIsAddedUpAndAFloodIsRefusedBeforeAnySearch()
+      throws InterruptedException {
+    LargeReads line = exchange("/").tallying();
+    line.charge(Tuning.SECONDS);
+    var admitted = ask("10m");
+    assertTrue(line.waitNanos() > 0);
+    int others = 0;
+    while (line.admit()) {
+      others++;
+    }
+    int searches = service.queries.get();
+    assertEquals(429, HttpError.of(ask("10m").exceptionNow()).code.status);
+    assertEquals(searches, service.queries.get());
+    workUntil(admitted::isDone);
+    assertEquals("1200", admitted.resultNow().ofPlace().apply(0).extrasOf(1).getFirst());
+    for (; others > 0; others--) {
+      line.release(false);
+    }
+    assertEquals(0, line.waitNanos());
   }
 }
