@@ -98,13 +98,33 @@ test_real_nodes() {
 }
 
 # Checks the format, and compiles with Error Prone and NullAway. It leaves the build alone.
+# Given some files, it checks only those, against the build's classes.
 lint_java() {
-  local copy
+  local copy only=()
   copy=$(mktemp -d)
   # shellcheck disable=SC2064 # The variable is gone when the trap runs.
   trap "rm -r '$copy'" EXIT
   cp -r --parents pom.xml LICENSE ./*/pom.xml ./*/src "$copy"
-  maven --file "$copy/pom.xml" --threads 3 spotless:check test-compile
+  if (($# > 0)); then
+    # So set, Maven compiles just the files that are newer than their classes.
+    only=(-Dmaven.compiler.useIncrementalCompilation=false "-DspotlessFiles=$(printf '.*/%s,' "$@")")
+    cp -r --parents ./*/target/*classes "$copy"
+    touch --date='1 hour' "${@/#/$copy/}"
+  fi
+  maven --file "$copy/pom.xml" --threads 3 "${only[@]}" spotless:check test-compile
+}
+
+# The same for the files that have changed since this branch left the given commit.
+lint_changed_java() {
+  local base changed files
+  base=$(git merge-base "$1" HEAD)
+  changed=$(git diff --name-only --diff-filter=d "$base" && git ls-files --others --exclude-standard)
+  mapfile -t files < <(grep '^[a-z]*/src/.*\.java$' <<<"$changed")
+  if grep -q 'pom\.xml$' <<<"$changed"; then
+    lint_java
+  elif ((${#files[@]} > 0)); then
+    lint_java "${files[@]}"
+  fi
 }
 
 # Lints everything that is not Java or the map page.

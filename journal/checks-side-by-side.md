@@ -9,7 +9,7 @@
 One build without the linters serves every step. The linters compile a copy. Each module's tests are a step, and work that no real clock can fail has the kernel's idle priority.
 `CollapsesTest` has a test for each seed of new tiles, and judges the 20 together at its end.
 
-`.ci/quick` has the linters, 200 seeds, each release's folders, three real nodes, and all unit tests but the 18 classes in `.ci/slow-tests.txt`. A list was chosen over a tag, since the planted bugs' runner reads it too.
+`.ci/quick` has the linters, 200 seeds, each release's folders, three real nodes, and all unit tests but the classes in `.ci/slow-tests.txt`. A list was chosen over a tag, since the planted bugs' runner reads it too.
 
 ## Figures
 
@@ -25,12 +25,24 @@ These are single runs on a virtual machine of 32 cores, **beside other builds an
 
 With nothing else on the machine, all the checks passed in **844 s**, of which the real nodes' step took 704. The quick check was stopped after 420 s: its linters and the simulation's tests had not ended, and all else had passed after 267.
 
-So the first aim is met, in one run, and the second is missed. Linting only the changed files, and fewer of the simulation's classes, are the next things to try. The work is roughly 20,000 CPU seconds, or ten minutes of all the cores, and the tests on real nodes are the longest step. Most of their time goes into starting JVMs.
+So the first aim is met, in one run, and the second was missed. The work is roughly 20,000 CPU seconds, or ten minutes of all the cores, and the tests on real nodes are the longest step. Most of their time goes into starting JVMs.
+
+## A quicker quick check
+
+The two steps that had not ended were cut down. These are CPU seconds from a busy machine, and the whole has not been timed on a quiet one since.
+
+| step | before | after | how |
+| --- | --- | --- | --- |
+| the simulation's tests | 3,780 | 1,870 | ten more classes are left out, each of over 100 s. `SimulationTest` stays, at 400 s. The server's tests take 880 s in all, and none of them 100 |
+| the Java linters, with one file changed | all files | 31, in 22 s | the copy gets the build's classes, and Maven compiles only the files that are newer. A change to a `pom.xml` lints all |
+
+A planted null and a planted fault of format each failed the step. It does not see a changed annotation break a caller that has not changed; `.ci/run` does.
+Error Prone's own `-XepExcludedPaths` was tried first, and cannot say "all but these": its patterns have no look-ahead.
 
 ## What the quick check misses
 
-Of 309 planted bugs, 32 are caught only by tests that it leaves out: 11 by `HotIndexTest`, 9 by `ClosedTilesTest`, 5 by `NamesakeTest` and 7 by four others. That is an upper bound, since other tests were not tried on them.
-The 40 that rest on the simulation's seeds were run with 200 in place of 1,000 (`sim/planted-bugs/run --quick`), and all were caught. The other 237 name a test that it runs unchanged, and were not run again.
+Of 331 planted bugs, 52 are caught only by tests that it leaves out, most by `HotIndexTest`, `ClosedTilesTest` and `TwoForksTest`. Before the ten further classes went, it was 32 of 309. That is an upper bound, since other tests were not tried on them.
+The 40 that rest on the simulation's seeds were run with 200 in place of 1,000 (`sim/planted-bugs/run --quick`), and all were caught. The others name a test that it runs unchanged, and were not run again.
 It would also have missed [a real wrong answer](bugs/a-waiting-read-lost-rows-to-a-smaller-box.md), which only seed -480 showed.
 
 ## Wrong guesses
