@@ -26,6 +26,7 @@ import io.gridfold.bench.run.SelfWarmUp;
 import io.gridfold.bench.run.Step;
 import io.gridfold.bench.run.StepResult;
 import io.gridfold.bench.run.Timeline;
+import io.gridfold.bench.workload.Reading;
 import io.gridfold.client.Gridfold;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -163,6 +164,9 @@ public final class BenchCommand implements Callable<Integer> {
     if ((search || searchFeed || !scales.isEmpty()) && !workload.hasSteps(false)) {
       throw new IllegalArgumentException("a search needs a --duration above 0");
     }
+    if (drill.drills.contains(Drills.Drill.DIRECTIONS) && !isTagged()) {
+      throw new IllegalArgumentException("the directions drill needs --tags");
+    }
     checkRetention();
     checkClients(ownCluster);
     Duration selfWarmUp = phased.selfWarmUp(workload.warmUp);
@@ -252,6 +256,9 @@ public final class BenchCommand implements Callable<Integer> {
     if (retention != null && meeting.leads()) {
       createDatasets(access, retention);
     }
+    if (isTagged() && meeting.leads()) {
+      declareTags(access);
+    }
     Plan plan = workload.plan(urls.size(), meeting.agree(Clock.millis()));
     log.printf("seed %d, dataset %s%n%s%n", plan.world().seed(), dataset, plan.workload());
     int connections = remote.queryConnections(drill.floodsQueries() || !phased.phases.isEmpty());
@@ -279,6 +286,17 @@ public final class BenchCommand implements Callable<Integer> {
           "PUT",
           "/v1/datasets/%s?retention=%dms".formatted(access.dataset(number), kept.toMillis()),
           null);
+    }
+  }
+
+  private boolean isTagged() {
+    return workload.plan(1, Clock.millis()).tagged();
+  }
+
+  private void declareTags(Access access) throws IOException {
+    Gridfold client = remote.client(access.urls()).build();
+    for (int number = 0; number < workload.datasets; number++) {
+      client.request("PUT", "/v1/datasets/%s/tags".formatted(access.dataset(number)), Reading.TAGS);
     }
   }
 

@@ -10,6 +10,7 @@ import io.gridfold.bench.load.Traffic;
 import io.gridfold.bench.run.Lines;
 import io.gridfold.bench.run.Plan;
 import io.gridfold.bench.workload.Fleet;
+import io.gridfold.bench.workload.Reading;
 import io.gridfold.bench.workload.World;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -31,7 +32,6 @@ import picocli.CommandLine.Spec;
     description = "Send a live feed of simulated cars, to http://127.0.0.1:8400 unless told --url.")
 public final class FeedCommand implements Callable<Integer> {
   private static final URI LOCAL = URI.create("http://127.0.0.1:8400");
-  private static final String TAGS = "{\"heading\": \"angle\", \"class\": [\"car\", \"truck\"]}";
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
   private static final Duration REPORT_EVERY = Duration.ofSeconds(5);
 
@@ -62,12 +62,6 @@ public final class FeedCommand implements Callable<Integer> {
       description = "When to stop (never).")
   Duration duration = Duration.ofDays(36_500);
 
-  @Option(
-      names = "--tags",
-      description =
-          "Declare the tags heading and class, which needs the right admin, and send them.")
-  private boolean tags;
-
   @Option(names = "--quiet", description = "Print nothing while all is well.")
   private boolean quiet;
 
@@ -75,10 +69,10 @@ public final class FeedCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     PrintWriter out = spec.commandLine().getOut();
     List<URI> urls = remote.urls.isEmpty() ? List.of(LOCAL) : remote.urls;
-    var world = new World(cars.world(scale), tags, FleetOptions.cars(scale));
-    if (tags) {
+    var world = new World(cars.world(scale), cars.tags, FleetOptions.cars(scale));
+    if (cars.tags) {
       try (var api = new Api(remote.access(urls, dataset))) {
-        api.put(0, "/v1/datasets/" + dataset + "/tags", TAGS);
+        api.put(0, "/v1/datasets/" + dataset + "/tags", Reading.TAGS);
       }
     }
     long originMillis = Clock.millis() - preload.toMillis();

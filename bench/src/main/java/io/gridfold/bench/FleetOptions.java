@@ -32,6 +32,12 @@ public final class FleetOptions {
       description = "A third of the cars, but 2 million at most, are in one district throughout.")
   private boolean crowd;
 
+  @Option(
+      names = "--tags",
+      description =
+          "Declare the tags heading and class, which needs the right admin, and send them.")
+  boolean tags;
+
   @Option(names = "--decimals", paramLabel = "N", description = "The values' decimals, 0 to 6 (1).")
   private @Nullable Integer decimals;
 

@@ -61,6 +61,11 @@ final class QueryOptions {
       description = "The share of queries that are heat maps of 64 by 64 over a city (0).")
   private @Nullable Double heatMaps;
 
+  @Option(
+      names = "--where",
+      description = "Every query asks for one direction, and half for one class. It implies --tags.")
+  private boolean directed;
+
   QueryMix.Settings over(QueryMix.Settings base) {
     Shapes shapes = base.shapes();
     Windows windows = base.windows();
@@ -77,7 +82,8 @@ final class QueryOptions {
             millis(pastBy, windows.pastByMillis())),
         requireNonNullElse(saved, base.savedShare()),
         requireNonNullElse(series, base.seriesShare()),
-        requireNonNullElse(heatMaps, base.heatMapShare()));
+        requireNonNullElse(heatMaps, base.heatMapShare()),
+ directed);
   }
 
   private static long millis(@Nullable Duration given, long otherwise) {

@@ -130,6 +130,7 @@ public final class WorkloadOptions {
     long reachMillis = Math.max(KESTREL_PRELOAD.toMillis(), base.queries().longestSpanMillis());
     return new Plan(
         workload,
+        fleet.tags || workload.queries().directed(),
         fleet.feed(nodes, true),
         FleetOptions.cars(scale),
         datasets,

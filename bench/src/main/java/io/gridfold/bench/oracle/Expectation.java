@@ -1,6 +1,7 @@
 package io.gridfold.bench.oracle;
 
 import io.gridfold.bench.workload.Box;
+import io.gridfold.bench.workload.Direction;
 import io.gridfold.bench.workload.Outline;
 import io.gridfold.bench.workload.Query;
 import io.gridfold.bench.workload.Reading;
@@ -57,7 +58,10 @@ final class Expectation {
     Outline outline = answer.query().outline();
     Outline.Side side =
         outline == null ? Outline.Side.IN : outline.side(reading.latE7(), reading.lonE7());
-    if (side == Outline.Side.OUT || value < answer.query().minValueE6()) {
+    if (side == Outline.Side.OUT
+        || value < answer.query().minValueE6()
+        || (answer.query().direction() instanceof Direction way
+            && !way.takes(reading.heading(), reading.isTruck()))) {
       return;
     }
     for (int k = 0; k < fromMillis.length; k++) {

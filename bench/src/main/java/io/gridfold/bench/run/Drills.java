@@ -59,6 +59,7 @@ public final class Drills {
     CIRCLES,
     CORRIDORS,
     MOVING,
+    DIRECTIONS,
     DISTRICTS,
     ROADS,
     PAGES,
@@ -217,6 +218,7 @@ public final class Drills {
       case CIRCLES -> focused(drill, Focus.CIRCLES);
       case CORRIDORS -> focused(drill, Focus.CORRIDORS);
       case MOVING -> focused(drill, Focus.MOVING);
+      case DIRECTIONS -> focused(drill, Focus.DIRECTIONS);
       case DISTRICTS -> many(drill, Atlas.districts(run.world()), Duration.ofSeconds(1));
       case ROADS -> many(drill, Atlas.roads(run.world(), ROAD_SEGMENTS), Duration.ofMinutes(1));
       case PAGES ->

@@ -8,6 +8,7 @@ import io.gridfold.bench.load.Clock;
 import io.gridfold.bench.load.Queries;
 import io.gridfold.bench.load.Reply;
 import io.gridfold.bench.load.Tally;
+import io.gridfold.bench.workload.Direction;
 import io.gridfold.bench.workload.Outline;
 import io.gridfold.bench.workload.Query;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A user who asks for the last ten minutes of many regions in one request, again and again. */
@@ -27,7 +29,7 @@ record ManyRegions(Run run, Api api, Duration duration) {
   String ask(List<Outline> regions, Duration period, Queries queries) throws InterruptedException {
     byte[] body =
         regions.stream()
-            .map(Outline::feature)
+            .map(region -> region.feature(direction(region)))
             .collect(
                 Collectors.joining(",", "{\"type\":\"FeatureCollection\",\"features\":[", "]}"))
             .getBytes(UTF_8);
@@ -65,6 +67,11 @@ record ManyRegions(Run run, Api api, Duration duration) {
             failure);
   }
 
+  /** Where readings have tags, each road is asked about in its own direction. */
+  private @Nullable Direction direction(Outline region) {
+    return run.world().hasTags() ? region.direction() : null;
+  }
+
   private void offer(List<Outline> regions, JsonNode answers, long cut, Queries queries) {
     if (answers.size() != regions.size()) {
       run.traffic().violated(regions.size() + " regions got " + answers.size() + " answers");
@@ -73,8 +80,10 @@ record ManyRegions(Run run, Api api, Duration duration) {
     for (int at : ThreadLocalRandom.current().ints(OFFERED_A_REPLY, 0, regions.size()).toArray()) {
       Outline region = regions.get(at);
       JsonNode answer = answers.get(at);
+      Query asked =
+          new Query(region.box(), Query.Size.DISTRICT, true, WINDOW_MILLIS, 1, 0, false).in(region);
       queries.sample(
-          new Query(region.box(), Query.Size.DISTRICT, true, WINDOW_MILLIS, 1, 0, false).in(region),
+          direction(region) instanceof Direction way ? asked.along(way) : asked,
           Clock.millis(),
           0,
           new Reply.Done(cut, () -> Json.windows(answer)));

@@ -8,6 +8,7 @@ import java.time.Duration;
 /**
  * The load of a run. Rates and counts are for all load machines together.
  *
+ * @param tagged whether the readings have a heading and a class
  * @param datasets how many share the cars and the queries, in Zipf sizes
  * @param startMillis when the run began, by part 0's clock
  * @param preload how much of the feed before the start is loaded
@@ -18,6 +19,7 @@ import java.time.Duration;
  */
 public record Plan(
     Workload workload,
+    boolean tagged,
     Feed.Settings feed,
     int cars,
     int datasets,

@@ -70,7 +70,7 @@ public final class Run {
     this.monitor = monitor;
     this.meeting = meeting;
     this.log = log;
-    this.world = new World(plan.world(), false, plan.cars());
+    this.world = new World(plan.world(), plan.tagged(), plan.cars());
     this.mix = mix(plan.workload().queries(), false);
     this.fleets = new Fleets(traffic, world, meeting, plan.datasets());
     this.draws = new SplittableRandom(plan.world().seed() * meeting.parts() + meeting.part());

@@ -36,7 +36,7 @@ public final class SelfWarmUp {
             new HttpTarget(
                 new Access(List.of(sink.listen(0)), "sink", Map.of(), null), CONNECTIONS)) {
       var traffic = new Traffic(target.goingHome(true), patience);
-      var world = new World(plan.world());
+      var world = new World(plan.world(), plan.tagged(), CARS);
       var fleet = new Fleet(0, CARS, Plan.PERIOD_MILLIS, Clock.millis());
       var feed = new Feed(traffic, world, List.of(fleet), plan.feed());
       var mix = new QueryMix(world, plan.workload().queries(), Clock.millis());

@@ -13,7 +13,9 @@ public enum Focus {
   /** A winding road from one corner to the opposite one, and 20 m to each side. */
   CORRIDORS,
   /** The same box, without the cars that stand. */
-  MOVING;
+  MOVING,
+  /** The same box, in one {@link Direction}. The readings must have tags. */
+  DIRECTIONS;
 
   private static final int RING_CORNERS = 200;
   private static final int ROAD_CORNERS = 20;
@@ -26,6 +28,7 @@ public enum Focus {
     var random = new SplittableRandom(box.hashCode());
     return switch (this) {
       case MOVING -> query.from(MOVING_E6);
+      case DIRECTIONS -> query.along(Direction.draw(query.size(), random));
       case POLYGONS -> query.heatMap() ? query : query.in(ring(box, random));
       case CIRCLES -> query.heatMap() ? query : query.in(circle(box));
       case CORRIDORS -> query.heatMap() ? query : query.in(road(box, random));

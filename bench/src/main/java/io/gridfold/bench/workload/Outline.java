@@ -2,6 +2,7 @@ package io.gridfold.bench.workload;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A polygon, a circle or a corridor, far from the poles and the antimeridian. Any thread may use
@@ -78,9 +79,15 @@ public final class Outline {
 
   /** A polygon or a corridor as a GeoJSON feature. */
   public String feature() {
+    return feature(null);
+  }
+
+  /** The same with a direction of its own, if it is a line. */
+  public String feature(@Nullable Direction way) {
     boolean ring = metres == 0;
+    String where = way == null ? "" : ",\"where\":\"" + way.where() + '"';
     var text = new StringBuilder("{\"type\":\"Feature\",\"properties\":");
-    text.append(ring ? "{}" : "{\"radius\":" + metres + "}").append(",\"geometry\":{\"type\":");
+    text.append(ring ? "{}" : "{\"radius\":" + metres + where + "}").append(",\"geometry\":{\"type\":");
     text.append(ring ? "\"Polygon\",\"coordinates\":[[" : "\"LineString\",\"coordinates\":[");
     for (int corner = 0; corner < lonsE7.length + (ring ? 1 : 0); corner++) {
       appendCorner(text.append(corner == 0 ? "[" : ",["), corner % lonsE7.length).append(']');
@@ -166,5 +173,16 @@ public final class Outline {
   @Override
   public String toString() {
     return fitsAUrl() ? parameter() + "=" + numbers() : feature();
+  }
+
+  /** For a line, the readings that head its way. Null for any other outline. */
+  public @Nullable Direction direction() {
+    int last = lonsE7.length - 1;
+    if (metres == 0 || last == 0) {
+      return null;
+    }
+    double east = (lonsE7[last] - lonsE7[0]) / Box.lonE7PerMetre(latsE7[0]);
+    double north = (latsE7[last] - latsE7[0]) / Box.LAT_E7_PER_METRE;
+    return Direction.around((int) Math.toDegrees(Math.atan2(east, north)));
   }
 }

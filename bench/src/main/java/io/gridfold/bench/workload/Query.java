@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param heatMap whether the box is divided into {@link #GRID_SIDE} columns and as many rows
  * @param outline the part of the box that counts, if not all of it
  * @param minValueE6 the least value that counts; no value is below 0
+ * @param direction the tags that count, if not all do
  * @param dataset the number of the dataset that it asks
  */
 public record Query(
@@ -25,6 +26,7 @@ public record Query(
     boolean heatMap,
     @Nullable Outline outline,
     int minValueE6,
+    @Nullable Direction direction,
     int dataset) {
   public static final long STEP_MILLIS = 60_000;
   public static final int GRID_SIDE = 64;
@@ -54,7 +56,7 @@ public record Query(
       int windows,
       long endsAgoMillis,
       boolean heatMap) {
-    this(box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, null, 0, 0);
+    this(box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, null, 0, null, 0);
   }
 
   public Query in(Outline region) {
@@ -68,12 +70,18 @@ public record Query(
         heatMap,
         region,
         minValueE6,
+        direction,
         dataset);
   }
 
   Query from(int leastE6) {
     return new Query(
-        box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, outline, leastE6, dataset);
+        box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, outline, leastE6, direction, dataset);
+  }
+
+  public Query along(Direction way) {
+    return new Query(
+        box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, outline, minValueE6, way, dataset);
   }
 
   Query of(int otherDataset) {
@@ -87,6 +95,7 @@ public record Query(
         heatMap,
         outline,
         minValueE6,
+        direction,
         otherDataset);
   }
 
@@ -100,6 +109,9 @@ public record Query(
     }
     if (minValueE6 > 0) {
       scope.put("min_value", Double.toString(minValueE6 / 1e6));
+    }
+    if (direction != null) {
+      scope.put("where", direction.where());
     }
     return scope;
   }

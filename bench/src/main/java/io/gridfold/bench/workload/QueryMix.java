@@ -19,6 +19,7 @@ public final class QueryMix {
    * The shape of the mix.
    *
    * @param sizeWeights how often each {@link Size} is drawn, in any unit
+   * @param directed whether every query has a {@link Direction}
    */
   public record Settings(
       List<Double> sizeWeights,
@@ -26,7 +27,8 @@ public final class QueryMix {
       Windows windows,
       double savedShare,
       double seriesShare,
-      double heatMapShare) {
+      double heatMapShare,
+      boolean directed) {
     public Settings {
       if (sizeWeights.size() != Size.values().length
           || sizeWeights.stream().anyMatch(weight -> weight < 0)
@@ -36,8 +38,18 @@ public final class QueryMix {
       }
     }
 
+    public Settings(
+        List<Double> sizeWeights,
+        Shapes shapes,
+        Windows windows,
+        double savedShare,
+        double seriesShare,
+        double heatMapShare) {
+      this(sizeWeights, shapes, windows, savedShare, seriesShare, heatMapShare, false);
+    }
+
     public Settings withoutSavedBoxes() {
-      return new Settings(sizeWeights, shapes, windows, 0, seriesShare, heatMapShare);
+      return new Settings(sizeWeights, shapes, windows, 0, seriesShare, heatMapShare, directed);
     }
 
     /** How far back any query reaches. */
@@ -86,7 +98,7 @@ public final class QueryMix {
         Box box = settings.shapes().around(car.at(nowMillis), size, random);
         long windowMillis = settings.windows().lengthMillis(random);
         if (asksAbout(car)) {
-          saved.add(ofItsDataset(new Query(box, size, true, windowMillis, 1, 0, false)));
+          saved.add(finished(new Query(box, size, true, windowMillis, 1, 0, false)));
         }
       }
       if (!saved.isEmpty()) {
@@ -102,12 +114,14 @@ public final class QueryMix {
   }
 
   public Query next(long nowMillis, RandomGenerator random) {
-    return ofItsDataset(draw(nowMillis, random));
+    return finished(draw(nowMillis, random));
   }
 
-  private Query ofItsDataset(Query query) {
+  /** Its dataset and its direction follow from its box. */
+  private Query finished(Query query) {
     long hash = Hash.of(query.box().westE7(), query.box().southE7());
-    return query.of(datasets.rank(Hash.bits(hash, 0, 30) / (double) (1 << 30)));
+    Query own = query.of(datasets.rank(Hash.bits(hash, 0, 30) / (double) (1 << 30)));
+    return settings.directed() ? Focus.DIRECTIONS.of(own) : own;
   }
 
   private Query draw(long nowMillis, RandomGenerator random) {

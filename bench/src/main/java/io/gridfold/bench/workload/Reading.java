@@ -9,6 +9,9 @@ package io.gridfold.bench.workload;
  */
 public record Reading(
     long sensor, long timeMillis, int latE7, int lonE7, int valueE6, int heading) {
+  /** What declares its tags. */
+  public static final String TAGS = "{\"heading\": \"angle\", \"class\": [\"car\", \"truck\"]}";
+
   /** One car in eight is. */
   public boolean isTruck() {
     return (sensor & 7) == 0;

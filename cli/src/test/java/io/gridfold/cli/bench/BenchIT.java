@@ -77,6 +77,17 @@ class BenchIT {
   }
 
   @Test
+  void aTaggedFleetGetsRightAnswersInEveryDirection() throws Exception {
+    String line =
+        "bench --where --scale 0.01 --preload 3m --rows 200 --queries 100 --warm-up 0 --settle 0"
+            + " --duration 2s --drill polygons,moving --drill-time 500ms"
+            + " --nodes 1 --memory 1g --port "
+            + Gridfold.freePorts(5);
+    String output = Gridfold.run((Object[]) line.split(" ", -1)).succeeded();
+    assertTrue(output.matches("(?s).*: [1-9]\\d+ exact, .* 0 wrong\\s*"), output);
+  }
+
+  @Test
   void regionsAndFiltersGetRightAnswers() throws Exception {
     String line =
         "bench --scale 0.002 --preload 2m --rows 50 --queries 50 --warm-up 0 --settle 0 --duration 0"
