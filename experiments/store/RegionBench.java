@@ -6,6 +6,7 @@ import static io.gridfold.store.StoreBench.THREAD;
 import static io.gridfold.store.StoreBench.WORLD;
 
 import io.gridfold.bench.workload.Atlas;
+import io.gridfold.bench.workload.Direction;
 import io.gridfold.bench.workload.Focus;
 import io.gridfold.bench.workload.MapView;
 import io.gridfold.bench.workload.Outline;
@@ -16,6 +17,7 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Piece;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import io.gridfold.reading.Where;
 import io.gridfold.region.Region;
 import io.gridfold.region.Stroke;
 import io.gridfold.runtime.FileDisk;
@@ -23,6 +25,7 @@ import io.gridfold.store.StoreBench.Tile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -44,6 +47,7 @@ public final class RegionBench {
   static final List<String> LOADS =
       List.of(System.getProperty("loads", "boxes,POLYGONS,CIRCLES,CORRIDORS,MOVING,districts,roads,grids,pieces,panes").split(","));
 
+  static NodeStores stores;
   static List<Tile> tiles;
   static long at = StoreBench.FILES.equals("read") ? StoreBench.HISTORY - StoreBench.CHECKPOINT : 0;
   static long upkeepNanos;
@@ -52,7 +56,7 @@ public final class RegionBench {
 
   public static void main(String[] args) {
     var counters = new Counters();
-    var stores = new NodeStores(new FileDisk(Path.of(args[0])), StoreBench.timed(StoreBench.FOLD_NANOS), StoreBench.timed(StoreBench.SEAL_NANOS), () -> 0, counters, StoreSettings.standard(384 << 20, Long.getLong("hotBytes", 9L << 30)));
+    stores = new NodeStores(new FileDisk(Path.of(args[0])), StoreBench.timed(StoreBench.FOLD_NANOS), StoreBench.timed(StoreBench.SEAL_NANOS), () -> 0, counters, StoreSettings.standard(384 << 20, Long.getLong("hotBytes", 9L << 30)));
     var boxes = new ArrayList<Box>();
     StoreBench.divide(Box.ALL, IntStream.range(0, 20_000).mapToObj(i -> FLEET.reading(WORLD, i)).toList(), StoreBench.TILES, boxes);
     tiles = IntStream.range(0, boxes.size()).filter(i -> i % StoreBench.SAMPLE == Integer.getInteger("firstTile", 0)).mapToObj(i -> new Tile(i, boxes.get(i), stores)).toList();
@@ -73,10 +77,26 @@ public final class RegionBench {
         case "grids" -> maps(load, random -> List.of(grid(mix.next(ORIGIN + at, random), 4 << random.nextInt(5))));
         case "pieces" -> maps(load, random -> pieces(random, WINDOW));
         case "panes" -> maps(load, random -> pieces(random, WINDOW / 10));
+        case "arcs" -> mix(load, mix, query -> query.along(new Direction(Math.floorMod(query.box().hashCode(), 360), Direction.Vehicles.ALL)));
+        case "directed-polygons" -> mix(load, mix, query -> Focus.POLYGONS.of(Focus.DIRECTIONS.of(query)));
+        case "moving-polygons" -> mix(load, mix, query -> Focus.POLYGONS.of(Focus.MOVING.of(query)));
+        case "moving-grids" -> maps(load, random -> List.of(grid(mix.next(ORIGIN + at, random), 4 << random.nextInt(5)).selecting(new Selection(List.of(), 3_000_000, Long.MAX_VALUE))));
+        case "directed-grids" -> maps(load, random -> List.of(grid(mix.next(ORIGIN + at, random), 4 << random.nextInt(5)).selecting(Selection.ALL.tagged(where(new Direction(45, Direction.Vehicles.ALL))))));
         default -> mix(load, mix, Focus.valueOf(load)::of);
       }
     }
-    System.out.printf("digest of answers %x%n", digest);
+    System.out.printf("digest of answers %x; the indexes' heap %d MiB%n", digest, stores.hotMemory.heapBytes() >> 20);
+  }
+
+  static Where where(Direction way) {
+    if (way == null) {
+      return Where.ALL;
+    }
+    var angles = new BitSet();
+    IntStream.range(0, 360).filter(heading -> way.takes(heading, false) || way.takes(heading, true)).forEach(heading -> angles.set(1 + heading));
+    var classes = new BitSet();
+    classes.set(way.vehicles().ordinal(), way.vehicles() == Direction.Vehicles.ALL ? 3 : way.vehicles().ordinal() + 1);
+    return Where.of(StoreBench.TAGS, List.of(angles, classes));
   }
 
   static void feed(long millis) {
@@ -86,6 +106,9 @@ public final class RegionBench {
       if ((at + StoreBench.CHECKPOINT * tile.number / StoreBench.TILES) % StoreBench.CHECKPOINT < millis) {
         var _ = tile.store.checkpoint();
       }
+    }
+    if (at % 100 < millis) {
+      stores.hotMemory.tick();
     }
     if (at % StoreBench.FOLD_MILLIS < millis) {
       tiles.forEach(tile -> tile.store.foldTail());
@@ -118,7 +141,8 @@ public final class RegionBench {
       List<Region> regions = query.outline() == null ? List.of() : List.of(region(query.outline()));
       long least = query.minValueE6() == 0 ? Long.MIN_VALUE : query.minValueE6();
       queries[Math.max(0, i)] = query;
-      nanos[Math.max(0, i)] = ask(place, query.windows(), new Selection(regions, least, Long.MAX_VALUE));
+      Selection selection = new Selection(regions, least, Long.MAX_VALUE).tagged(where(query.direction()));
+      nanos[Math.max(0, i)] = i < 0 ? ask(place, query.windows(), selection) : timed(place, query.windows(), selection);
     }
     System.out.printf("%-10s mean/p99 us: all %s", name, spread(IntStream.range(0, QUERIES), nanos));
     System.out.printf(", new %s", spread(IntStream.range(0, QUERIES).filter(i -> !queries[i].saved() && !queries[i].series()), nanos));
@@ -184,6 +208,11 @@ public final class RegionBench {
 
   static Region region(Outline outline) {
     return Region.of(List.of(new Stroke(outline.metres() == 0 ? Stroke.Kind.SHELL : Stroke.Kind.LINE, outline.metres(), outline.cornersE7())));
+  }
+
+  /** A frame of its own, so that a profile can leave out the warming. */
+  static long timed(Box place, int windows, Selection selection) {
+    return ask(place, windows, selection);
   }
 
   static long ask(Box place, int windows, Selection selection) {

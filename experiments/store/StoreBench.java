@@ -13,6 +13,8 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tag;
+import io.gridfold.reading.Tags;
 import io.gridfold.reading.Totals;
 import io.gridfold.runtime.FileDisk;
 import java.lang.management.ManagementFactory;
@@ -73,7 +75,8 @@ public final class StoreBench {
   static final long SEED = Long.getLong("seed", 1);
   static final Workload WORKLOAD = Boolean.getBoolean("draw") ? Workload.drawn(SEED) : Workload.kestrel(SEED);
   static final World WORLD =
-      new World(Boolean.getBoolean("crowd") ? WORKLOAD.world().withCrowd() : WORKLOAD.world());
+      new World(Boolean.getBoolean("crowd") ? WORKLOAD.world().withCrowd() : WORKLOAD.world(), Boolean.getBoolean("tags"), 0);
+  static final Tags TAGS = Tags.of(List.of(Tag.angle("heading"), new Tag("class", List.of("car", "truck"))));
   static final ThreadMXBean THREAD = ManagementFactory.getThreadMXBean();
   static final Fleet FLEET = new Fleet(0, CARS, PERIOD, ORIGIN, 0, 0, false);
   static final ThreadLocal<ArrayDeque<Runnable>> TASKS = ThreadLocal.withInitial(ArrayDeque::new);
@@ -383,6 +386,9 @@ public final class StoreBench {
         text.clear();
         byte[] id = text.id(reading.sensor()).bytes().array();
         rows.add(id, 0, 17, reading.timeMillis(), reading.latE7(), reading.lonE7(), reading.valueE6());
+        if (WORLD.hasTags()) {
+          rows.tagLast(TAGS.code(new int[] {1 + reading.heading(), reading.isTruck() ? 2 : 1}));
+        }
       }
     }
   }

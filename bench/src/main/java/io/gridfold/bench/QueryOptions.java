@@ -63,7 +63,8 @@ final class QueryOptions {
 
   @Option(
       names = "--where",
-      description = "Every query asks for one direction, and half for one class. It implies --tags.")
+      description =
+          "Every query asks for one direction, and half for one class. It implies --tags.")
   private boolean directed;
 
   QueryMix.Settings over(QueryMix.Settings base) {
@@ -83,7 +84,7 @@ final class QueryOptions {
         requireNonNullElse(saved, base.savedShare()),
         requireNonNullElse(series, base.seriesShare()),
         requireNonNullElse(heatMaps, base.heatMapShare()),
- directed);
+        directed);
   }
 
   private static long millis(@Nullable Duration given, long otherwise) {

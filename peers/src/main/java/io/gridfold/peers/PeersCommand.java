@@ -123,7 +123,9 @@ public final class PeersCommand implements Callable<Integer> {
     try (var server = new QuestDbServer(cluster.port, cluster.port + 1, cluster.cores, settings);
         var meeting = new Meeting(0, 1, null)) {
       Plan plan = workload.plan(PRELOAD_NODES, Clock.millis());
-if (plan.tagged()) { throw new IllegalArgumentException("--tags and --where are for Gridfold alone"); }
+      if (plan.tagged()) {
+        throw new IllegalArgumentException("--tags and --where are for Gridfold alone");
+      }
       if (plan.datasets() > 1) {
         throw new IllegalArgumentException("QuestDB here takes one dataset");
       }

@@ -2,6 +2,7 @@ package io.gridfold.hot;
 
 import io.gridfold.env.Meters;
 import io.gridfold.hot.memory.BlockPool;
+import io.gridfold.hot.slab.FilterCache;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -58,6 +59,14 @@ public final class HotMemory {
    */
   private static final int RUNS_ONE_IN = 16;
 
+  /**
+   * The totals of filters are sure of one part in so many of the heap's share, and get up to four
+   * times that while it is spare. So they never cost a slab its bins.
+   */
+  private static final int FILTERS_ONE_IN = 16;
+
+  private static final int TICKS_A_SECOND = 10;
+
   /** What the indexes count. */
   record Counters(
       LongConsumer bytes,
@@ -70,6 +79,7 @@ public final class HotMemory {
   final Executor background;
   final Counters counters;
   final RunIndexes runs;
+  final FilterCache filters;
   private final long mostHeapBytes;
   private final Map<HotIndex, Use> uses = new LinkedHashMap<>();
   private long poolBytes;
@@ -113,6 +123,7 @@ public final class HotMemory {
             meters.counter(
                 "gridfold_run_slabs_total", "Segments that were given a slab in memory"));
     runs = new RunIndexes(this);
+    filters = new FilterCache(mostHeapBytes / FILTERS_ONE_IN);
   }
 
   void onSplits(int splits) {
@@ -120,7 +131,7 @@ public final class HotMemory {
   }
 
   public synchronized long heapBytes() {
-    return heapBytes;
+    return heapBytes + filters.bytes();
   }
 
   /** Whether bins that are in no file take room that is needed. */
@@ -202,6 +213,10 @@ public final class HotMemory {
     if (++ticks % TICKS_AN_ERA == 0) {
       usableBytes = pool.capacityBytes;
       List.copyOf(uses.keySet()).forEach(index -> index.wake.run());
+    }
+    if (ticks % TICKS_A_SECOND == 0) {
+      long sureBytes = mostHeapBytes / FILTERS_ONE_IN;
+      filters.trim(Math.clamp(mostHeapBytes - heapBytes, sureBytes, 4 * sureBytes));
     }
     wakeLoaders();
   }

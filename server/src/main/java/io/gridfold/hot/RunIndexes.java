@@ -34,7 +34,7 @@ final class RunIndexes {
   private record Wanted(List<RunIndex> runs, long untilTick) {}
 
   final Epochs readers;
-  private final HotMemory memory;
+  final HotMemory memory;
   private final List<Built> built = new ArrayList<>();
   private final Map<Demand, Wanted> wanted = new LinkedHashMap<>();
   private volatile boolean building;

@@ -67,11 +67,13 @@ final class MadeUpInput {
       scans[at + PackedKernels.UNTIL] = i == 2 ? 0 : rows;
       scans[at + PackedKernels.FIRST_FILTER] = column;
       scans[at + PackedKernels.SECOND_FILTER] = column;
+      scans[at + PackedKernels.TAGS] = Packed.column(outside.address(), 4 * few);
       parts[PackedKernels.PART_WORDS * i + PackedKernels.PART_UNTIL] = i == 2 ? 0 : rows;
       parts[PackedKernels.PART_WORDS * i + PackedKernels.PART_TESTS] = tests;
     }
     for (int filters = 0; filters <= 2; filters++) {
       form.scan(scans, 0, few, filters, moreLongs);
+      form.sift(scans, 0, few, filters, ints, moreLongs);
     }
     form.scanParts(ints, ints, longs, longs, parts, 0, few, longs, moreLongs);
     form.addMarked(column, 0, rows, marks, moreLongs);

@@ -21,14 +21,27 @@ public interface PackedKernels {
   /** The widest column that is unpacked into shorts. */
   int SHORT_WIDTH = 14;
 
-  /** A scan's words: a column of numbers, a range of its rows, and up to two filters. */
+  /** A scan's words: a column of numbers, a range of its rows, two filters, and tags. */
   int NUMBERS = 0;
 
   int FROM = 1;
   int UNTIL = 2;
   int FIRST_FILTER = 3;
   int SECOND_FILTER = 6;
-  int SCAN_WORDS = 9;
+  int TAGS = 9;
+  int SCAN_WORDS = 10;
+
+  /**
+   * The ints that say which rows pass a sift. The first 16 have a bit for each number in a tag's
+   * low nine bits, and the next four for each in its other seven. The least number that passes
+   * follows, and how many more do.
+   */
+  int LOW_TAG_BITS = 9;
+
+  int HIGH_TAGS = 16;
+  int LEAST_NUMBER = 20;
+  int MORE_NUMBERS = 21;
+  int PASSING_INTS = 32;
 
   /**
    * A filter's words: a column, its least number that passes, and how many more do. Both count
@@ -54,6 +67,12 @@ public interface PackedKernels {
    * With 0 filters, the first is a range of the numbers themselves, which does not wrap.
    */
   void scan(long[] scans, int firstScan, int endScan, int filters, long[] totals);
+
+  /**
+   * The same for the rows that also have a tag and a number that pass, with no filter, one or two.
+   * The numbers have up to 32 bits. Tags of no width are 0, but need an address that can be read.
+   */
+  void sift(long[] scans, int firstScan, int endScan, int filters, int[] passing, long[] totals);
 
   /** The sum of a range of numbers of up to 32 bits. */
   long sum(long column, int from, int until);

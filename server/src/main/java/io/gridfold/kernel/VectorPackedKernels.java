@@ -6,6 +6,7 @@ import static io.gridfold.kernel.Packed.ORDER;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.GE;
+import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.I2L;
 import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
@@ -271,6 +272,129 @@ final class VectorPackedKernels implements PackedKernels {
         ranks = ranks.add(LANES);
         firsts += (long) STRIDE * firstWidth;
         seconds += (long) STRIDE * secondWidth;
+        numbers += (long) STRIDE * width;
+      }
+    }
+    long sum = join(sums.reduceLanes(ADD), highs.reduceLanes(ADD));
+    ScalarPackedKernels.put(
+        totals,
+        count,
+        sum,
+        0,
+        mins.reduceLanes(VectorOperators.MIN),
+        maxes.reduceLanes(VectorOperators.MAX));
+  }
+
+  /** Each tag looks up its two bits with a permutation, so any set of tags costs the same. */
+  @Override
+  public void sift(
+      long[] scans, int firstScan, int endScan, int filters, int[] passing, long[] totals) {
+    int width = Packed.widthOf(scans[SCAN_WORDS * firstScan + NUMBERS]);
+    if (width > WIDEST) {
+      SCALAR.sift(scans, firstScan, endScan, filters, passing, totals);
+      return;
+    }
+    IntVector none = IntVector.zero(INTS);
+    IntVector most = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+    IntVector sums = none;
+    IntVector highs = none;
+    IntVector mins = most;
+    IntVector maxes = none;
+    ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
+    IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
+    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
+    IntVector least = IntVector.broadcast(INTS, passing[LEAST_NUMBER] ^ SIGN);
+    IntVector more = IntVector.broadcast(INTS, passing[MORE_NUMBERS] ^ SIGN);
+    IntVector firstTags = IntVector.fromArray(INTS, passing, 0);
+    IntVector laterTags = IntVector.fromArray(INTS, passing, HIGH_TAGS - LANES);
+    IntVector highTags = IntVector.fromArray(INTS, passing, HIGH_TAGS);
+    int count = 0;
+    for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
+      int from = (int) scans[at + FROM];
+      int until = (int) scans[at + UNTIL];
+      long numbers = Packed.address(scans[at + NUMBERS], from & -ALIGNED_ROWS);
+      int tagWidth = Packed.widthOf(scans[at + TAGS]);
+      long tags = Packed.address(scans[at + TAGS], from & -ALIGNED_ROWS);
+      ByteVector tagPicks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * tagWidth);
+      IntVector tagShifts = IntVector.fromArray(INTS, SHIFTS, LANES * tagWidth);
+      IntVector tagMask = IntVector.broadcast(INTS, (int) Packed.mask(tagWidth));
+      long firstColumn = filters < 1 ? 0 : scans[at + FIRST_FILTER + COLUMN];
+      int firstWidth = Packed.widthOf(firstColumn);
+      long firsts = Packed.address(firstColumn, from & -ALIGNED_ROWS);
+      ByteVector firstPicks =
+          ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * firstWidth);
+      IntVector firstShifts = IntVector.fromArray(INTS, SHIFTS, LANES * firstWidth);
+      IntVector firstMask = IntVector.broadcast(INTS, (int) Packed.mask(firstWidth));
+      IntVector firstLeast =
+          IntVector.broadcast(INTS, (int) scans[at + FIRST_FILTER + LEAST] ^ SIGN);
+      IntVector firstMore = IntVector.broadcast(INTS, (int) scans[at + FIRST_FILTER + MORE] ^ SIGN);
+      long secondColumn = filters < 2 ? 0 : scans[at + SECOND_FILTER + COLUMN];
+      int secondWidth = Packed.widthOf(secondColumn);
+      long seconds = Packed.address(secondColumn, from & -ALIGNED_ROWS);
+      ByteVector secondPicks =
+          ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * secondWidth);
+      IntVector secondShifts = IntVector.fromArray(INTS, SHIFTS, LANES * secondWidth);
+      IntVector secondMask = IntVector.broadcast(INTS, (int) Packed.mask(secondWidth));
+      IntVector secondLeast =
+          IntVector.broadcast(INTS, (int) scans[at + SECOND_FILTER + LEAST] ^ SIGN);
+      IntVector secondMore =
+          IntVector.broadcast(INTS, (int) scans[at + SECOND_FILTER + MORE] ^ SIGN);
+      IntVector length = IntVector.broadcast(INTS, (until - from) ^ SIGN);
+      IntVector ranks = IntVector.fromArray(INTS, INT_LANES, 0).sub(from & (ALIGNED_ROWS - 1));
+      for (long row = from & -ALIGNED_ROWS; row < until; row += LANES) {
+        IntVector number =
+            picks
+                .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, numbers, ORDER))
+                .reinterpretAsInts()
+                .lanewise(LSHR, shifts)
+                .and(mask);
+        IntVector tag =
+            tagPicks
+                .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, tags, ORDER))
+                .reinterpretAsInts()
+                .lanewise(LSHR, tagShifts)
+                .and(tagMask);
+        IntVector word = tag.lanewise(LSHR, 5);
+        IntVector high = tag.lanewise(LSHR, LOW_TAG_BITS);
+        IntVector verdicts =
+            word.selectFrom(firstTags)
+                .blend(word.selectFrom(laterTags), word.and(HIGH_TAGS / 2).compare(GT, none))
+                .lanewise(LSHR, tag)
+                .and(high.lanewise(LSHR, 5).selectFrom(highTags).lanewise(LSHR, high))
+                .and(1);
+        if (filters > 0) {
+          IntVector first =
+              firstPicks
+                  .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, firsts, ORDER))
+                  .reinterpretAsInts()
+                  .lanewise(LSHR, firstShifts)
+                  .and(firstMask);
+          verdicts = verdicts.blend(none, first.sub(firstLeast).compare(GT, firstMore));
+        }
+        if (filters > 1) {
+          IntVector second =
+              secondPicks
+                  .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, seconds, ORDER))
+                  .reinterpretAsInts()
+                  .lanewise(LSHR, secondShifts)
+                  .and(secondMask);
+          verdicts = verdicts.blend(none, second.sub(secondLeast).compare(GT, secondMore));
+        }
+        VectorMask<Integer> in =
+            ranks
+                .lt(length)
+                .and(verdicts.compare(GT, none))
+                .and(number.sub(least).compare(LE, more));
+        IntVector taken = none.blend(number, in);
+        sums = sums.add(taken);
+        highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
+        mins = mins.min(most.blend(number, in));
+        maxes = maxes.max(taken);
+        count += in.trueCount();
+        ranks = ranks.add(LANES);
+        firsts += (long) STRIDE * firstWidth;
+        seconds += (long) STRIDE * secondWidth;
+        tags += (long) STRIDE * tagWidth;
         numbers += (long) STRIDE * width;
       }
     }

@@ -1,6 +1,5 @@
 package io.gridfold.walk;
 
-import io.gridfold.reading.Box;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Extent;
 
@@ -18,12 +17,6 @@ public final class PlainBox {
     this.place = place;
     this.times = times;
     this.totals = totals;
-  }
-
-  /** The same place over all of time, with totals of its own. */
-  public PlainBox always() {
-    return new PlainBox(
-        place, new Axis(new long[] {0, Box.FOREVER}, 0, Box.FOREVER), new Totals(1));
   }
 
   /** Adds one reading, if it is in the box. */

@@ -39,6 +39,8 @@ public final class RowFilter {
   /** Threads that race work out the same. */
   private @Nullable Digest key;
 
+  private @Nullable QuickFilter quick;
+
   public RowFilter(List<Region> regions, List<Condition> conditions) {
     this(regions, conditions, List.of());
   }
@@ -97,13 +99,27 @@ public final class RowFilter {
     return anywhere;
   }
 
-  /** Null unless a range of values is all that it asks for. */
-  public @Nullable ValueRange onlyValueRange() {
-    return regions.length == 0
-            && conditions.length == 1
-            && conditions[0] instanceof ValueRange range
-        ? range
-        : null;
+  /** Null unless it asks for a range of values, for some tags or for both, and for no more. */
+  public @Nullable QuickFilter quick() {
+    if (quick == null && regions.length == 0 && conditions.length > 0) {
+      quick = newQuick();
+    }
+    return quick;
+  }
+
+  private @Nullable QuickFilter newQuick() {
+    ValueRange values = ValueRange.ALL;
+    TagCondition tags = TagCondition.ALL;
+    for (Condition condition : conditions) {
+      if (condition instanceof ValueRange range && values.equals(ValueRange.ALL)) {
+        values = range;
+      } else if (condition instanceof TagCondition some && tags.passesAll()) {
+        tags = some;
+      } else {
+        return null;
+      }
+    }
+    return new QuickFilter(values, tags, key());
   }
 
   public int places() {

@@ -1,5 +1,6 @@
 package io.gridfold.walk;
 
+import io.gridfold.kernel.PackedKernels;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Where;
 import io.gridfold.region.Overlap;
@@ -10,6 +11,8 @@ import java.util.stream.Stream;
 final class TagCondition implements Condition {
   private static final ThreadLocal<long[][]> BELOW =
       ThreadLocal.withInitial(() -> new long[][] {Marks.create(), Marks.create()});
+
+  static final TagCondition ALL = new TagCondition(Where.ALL);
 
   private final int[] angleEdges;
   private final int[] codeEdges;
@@ -36,6 +39,31 @@ final class TagCondition implements Condition {
     long[][] below = BELOW.get();
     keep(chunk, Tags.ANGLE_BITS, angleEdges, below, marks);
     keep(chunk, Character.SIZE, codeEdges, below, marks);
+  }
+
+  boolean passesAll() {
+    return angleEdges.length + codeEdges.length == 0;
+  }
+
+  /**
+   * A bit for each angle and each combination that passes, where a kernel's quick filter has them.
+   */
+  int[] passing() {
+    int[] bits = new int[PackedKernels.LEAST_NUMBER];
+    Arrays.fill(bits, -1);
+    for (int edge : angleEdges) {
+      flip(bits, edge, PackedKernels.HIGH_TAGS);
+    }
+    for (int edge : codeEdges) {
+      flip(bits, Integer.SIZE * PackedKernels.HIGH_TAGS + (edge >> Tags.ANGLE_BITS), bits.length);
+    }
+    return bits;
+  }
+
+  private static void flip(int[] bits, int fromBit, int untilWord) {
+    for (int word = fromBit >> 5; word < untilWord; word++) {
+      bits[word] ^= word == fromBit >> 5 ? -1 << fromBit : -1;
+    }
   }
 
   /** The rows from each even edge up to the next one fail. */

@@ -149,6 +149,13 @@ public final class Walk {
     return squares() == 1 && visitor instanceof TotalsVisitor(Totals totals) ? totals : null;
   }
 
+  /**
+   * The same, if the filter takes every row or is a {@link QuickFilter}. Each span has one bucket.
+   */
+  public @Nullable Totals boxTotals() {
+    return filter.takesAll() || filter.quick() != null ? totalsByPlace() : null;
+  }
+
   /** Null unless that is all that is asked. */
   public @Nullable PlainBox plainBox() {
     Totals totals = totalsByPlace();

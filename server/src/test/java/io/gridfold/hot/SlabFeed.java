@@ -19,7 +19,9 @@ public enum SlabFeed {
   WIDE_VALUES(4_000, 11, 9, 7),
   LONG_NEW_IDS(4_000, 11, 9, 7),
   EDGES_OF_THE_WORLD(4_000, 11, 9, 6),
-  TAGS_THAT_COME_AND_GO(6_000, 24, 7, 7);
+  TAGS_THAT_COME_AND_GO(6_000, 24, 7, 7),
+  TAGGED_CARS(30_000, 43, 8, 8),
+  TAGGED_FINE_VALUES_ON_ONE_POINT(40_000, 17, 5, 7);
 
   private static final long GREATEST_E6 = 999_999_999_999_999_999L;
 
@@ -74,6 +76,9 @@ public enum SlabFeed {
         yield new Row(
             id, time, lon, lat, value, bits <= 0 ? 0 : (car * 7_919 + millis) % (1 << bits));
       }
+      case TAGGED_CARS -> new Row(id, time, lon, lat, value, 1 + random.nextInt(2_047));
+      case TAGGED_FINE_VALUES_ON_ONE_POINT ->
+          new Row(id, time, i % 9 == 0 ? lon : 7, -7, value + i, 1 + random.nextInt(65_535));
       default -> new Row(id, time, lon, lat, value, 0);
     };
   }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.hot.search.SearchScratch;
+import io.gridfold.hot.slab.FilterCache;
 import io.gridfold.hot.slab.SavedBox;
 import io.gridfold.hot.stored.SlabRig.Row;
 import io.gridfold.hot.stored.SlabVersion;
@@ -14,8 +15,10 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import io.gridfold.reading.Where;
 import io.gridfold.walk.Column;
 import io.gridfold.walk.RowChunk;
+import io.gridfold.walk.RowFilter;
 import io.gridfold.walk.Visitor;
 import io.gridfold.walk.Walk;
 import java.util.ArrayList;
@@ -53,6 +56,21 @@ public final class SlabOracle {
     }
   }
 
+  /** They recur, so that later searches meet the totals that earlier ones have left. */
+  private static final List<Selection> FILTERS =
+      List.of(
+          Selection.ALL.tagged(new Where(List.of(0, 1, 46, 316), List.of())),
+          Selection.ALL.tagged(
+              new Where(List.of(3, 9, 31, 32, 255, 257, 500), List.of(1, 2, 33, 96))),
+          Selection.ALL.tagged(new Where(List.of(1), List.of())),
+          new Selection(List.of(), 3_000_000, Long.MAX_VALUE),
+          new Selection(List.of(), 0, 45_000_000).tagged(new Where(List.of(), List.of(0, 1))),
+          new Selection(List.of(), 89_700_000, Long.MAX_VALUE));
+
+  /** One has room for everything, and one for a cell or two. */
+  private static final List<FilterCache> CACHES =
+      List.of(new FilterCache(32 << 20), new FilterCache(6_000));
+
   private final List<Row> rows;
   private final Set<Row> set;
   private final Random random;
@@ -70,6 +88,9 @@ public final class SlabOracle {
     for (int i = 0; i < 12; i++) {
       verifySearch(version, i);
     }
+    for (int i = 0; i < 12; i++) {
+      verifyFilter(version, random.nextInt(FILTERS.size()));
+    }
     verifyScan(version, Box.ALL);
     verifyScan(version, buckets(1, 1).bounds());
     verifyRepeats(version);
@@ -81,7 +102,7 @@ public final class SlabOracle {
     if (kind % 6 == 2) {
       int[] edges = {-800_000, 900_000_001};
       buckets = new Buckets(edges, edges, buckets.timeEdgesMillis());
-      saved = new SavedBox(buckets.bounds().extent(), 0, 1);
+      saved = new SavedBox(buckets.bounds().extent(), null, 0, 1);
     } else if (kind % 6 == 4) {
       long[] values = edges(Row::value, 1);
       buckets = buckets.selecting(new Selection(List.of(), values[0], values[1]));
@@ -101,6 +122,36 @@ public final class SlabOracle {
         scan(buckets, kind % 6 == 5 ? Row::time : Row::value).pack(), found.pack(), "kind " + kind);
   }
 
+  private void verifyFilter(SlabVersion version, int number) {
+    Selection quick = FILTERS.get(number);
+    int spans = List.of(1, 1, 3, 40).get(random.nextInt(4));
+    Buckets buckets = buckets(random.nextInt(4) == 0 ? 2 : 1, spans);
+    SavedBox saved = null;
+    if (random.nextBoolean()) {
+      int[] edges = {-800_000, 900_000_001};
+      buckets = new Buckets(edges, edges, buckets.timeEdgesMillis());
+      saved = new SavedBox(buckets.bounds().extent(), RowFilter.of(quick).key(), 0, 2 + number);
+    }
+    buckets = buckets.selecting(quick);
+    var found = new Totals(buckets.count());
+    FilterCache cache = CACHES.get(random.nextInt(4) / 3);
+    cache.trim(cache.equals(CACHES.getFirst()) ? 32 << 20 : 6_000);
+    try {
+      version.offer(
+          Walk.of(Box.ALL, buckets, found),
+          random.nextBoolean() ? saved : null,
+          SearchScratch.begin(cache));
+    } finally {
+      SearchScratch.end();
+    }
+    found.forgetWork();
+    assertArrayEquals(scan(buckets, Row::value).pack(), found.pack(), quick.toString());
+  }
+
+  private static boolean passes(List<Integer> edges, int number) {
+    return edges.stream().filter(edge -> edge <= number).count() % 2 == 0;
+  }
+
   private Totals scan(Buckets buckets, ToLongFunction<Row> field) {
     var totals = new Totals(buckets.count());
     Selection some = buckets.selection() == null ? Selection.ALL : buckets.selection();
@@ -108,7 +159,9 @@ public final class SlabOracle {
     for (Row row : rows) {
       if (box.contains(row.lon(), row.lat(), row.time())
           && row.value() >= some.minE6()
-          && row.value() <= some.maxE6()) {
+          && row.value() <= some.maxE6()
+          && passes(some.where().angleEdges(), row.tag() % 512)
+          && passes(some.where().combinationEdges(), row.tag() / 512)) {
         long column = Arrays.stream(buckets.lonEdgesE7()).filter(edge -> edge <= row.lon()).count();
         long line = Arrays.stream(buckets.latEdgesE7()).filter(edge -> edge <= row.lat()).count();
         long span =

@@ -66,17 +66,42 @@ class PackedKernelsTest {
         scans[at + NUMBERS] = values(bits);
         scans[at + FROM] = random.nextInt(ROWS);
         scans[at + UNTIL] = random.nextLong(scans[at + FROM], ROWS + 1);
-        for (int filter : new int[] {at + FIRST_FILTER, at + SECOND_FILTER}) {
-          int width = Packed.width(random.nextInt(Integer.SIZE + 1));
-          scans[filter + COLUMN] = pack(numbers(width), width);
-          scans[filter + LEAST] = random.nextLong(-2, 1L << width);
-          scans[filter + MORE] = random.nextLong(1L << width);
-        }
+        drawFilters(scans, at);
       }
       long[] totals = new long[TOTALS];
       kernels.scan(scans, random.nextInt(2), 4, 1 + random.nextInt(2), totals);
       return totals;
     });
+  }
+
+  @Test
+  void siftedScansAgree() {
+    agree(kernels -> {
+      int bits = random.nextInt(Integer.SIZE);
+      long[] scans = new long[4 * SCAN_WORDS];
+      for (int at = 0; at < scans.length; at += SCAN_WORDS) {
+        scans[at + NUMBERS] = values(bits);
+        scans[at + PackedKernels.TAGS] = values(random.nextInt(Character.SIZE + 1));
+        scans[at + FROM] = random.nextInt(ROWS);
+        scans[at + UNTIL] = random.nextLong(scans[at + FROM], ROWS + 1);
+        drawFilters(scans, at);
+      }
+      int[] passing = random.ints(PackedKernels.PASSING_INTS).toArray();
+      passing[PackedKernels.LEAST_NUMBER] = (int) random.nextLong(1L << bits) / 2;
+      passing[PackedKernels.MORE_NUMBERS] = (int) random.nextLong(1L << bits);
+      long[] totals = new long[TOTALS];
+      kernels.sift(scans, random.nextInt(2), 4, random.nextInt(3), passing, totals);
+      return totals;
+    });
+  }
+
+  private void drawFilters(long[] scans, int at) {
+    for (int filter : new int[] {at + FIRST_FILTER, at + SECOND_FILTER}) {
+      int width = Packed.width(random.nextInt(Integer.SIZE + 1));
+      scans[filter + COLUMN] = pack(numbers(width), width);
+      scans[filter + LEAST] = random.nextLong(-2, 1L << width);
+      scans[filter + MORE] = random.nextLong(1L << width);
+    }
   }
 
   @Test

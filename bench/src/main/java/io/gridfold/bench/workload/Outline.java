@@ -87,7 +87,8 @@ public final class Outline {
     boolean ring = metres == 0;
     String where = way == null ? "" : ",\"where\":\"" + way.where() + '"';
     var text = new StringBuilder("{\"type\":\"Feature\",\"properties\":");
-    text.append(ring ? "{}" : "{\"radius\":" + metres + where + "}").append(",\"geometry\":{\"type\":");
+    text.append(ring ? "{}" : "{\"radius\":" + metres + where + "}")
+        .append(",\"geometry\":{\"type\":");
     text.append(ring ? "\"Polygon\",\"coordinates\":[[" : "\"LineString\",\"coordinates\":[");
     for (int corner = 0; corner < lonsE7.length + (ring ? 1 : 0); corner++) {
       appendCorner(text.append(corner == 0 ? "[" : ",["), corner % lonsE7.length).append(']');

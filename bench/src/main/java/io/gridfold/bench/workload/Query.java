@@ -76,12 +76,32 @@ public record Query(
 
   Query from(int leastE6) {
     return new Query(
-        box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, outline, leastE6, direction, dataset);
+        box,
+        size,
+        saved,
+        windowMillis,
+        windows,
+        endsAgoMillis,
+        heatMap,
+        outline,
+        leastE6,
+        direction,
+        dataset);
   }
 
   public Query along(Direction way) {
     return new Query(
-        box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, outline, minValueE6, way, dataset);
+        box,
+        size,
+        saved,
+        windowMillis,
+        windows,
+        endsAgoMillis,
+        heatMap,
+        outline,
+        minValueE6,
+        way,
+        dataset);
   }
 
   Query of(int otherDataset) {

@@ -3,6 +3,7 @@ package io.gridfold.hot.search;
 import io.gridfold.hot.slab.Slab;
 import io.gridfold.hot.slab.ValueCode;
 import io.gridfold.reading.Totals;
+import io.gridfold.walk.QuickFilter;
 import io.gridfold.walk.Walk;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ final class CoveredCells {
   private int size;
   private @Nullable Totals totals;
 
+  /** Only the rows that pass this count. A walk has one at most. */
+  private @Nullable QuickFilter quick;
+
   CoveredCells(SearchScratch scratch) {
     this.scratch = scratch;
   }
@@ -34,6 +38,7 @@ final class CoveredCells {
   void clear() {
     size = 0;
     totals = null;
+    quick = null;
   }
 
   /** Whether it can take an entry for these totals before it has been added up. */
@@ -42,8 +47,9 @@ final class CoveredCells {
   }
 
   /** The bucket is that of the first span. */
-  void add(int cell, int leafInCell, Totals into, int bucket) {
+  void add(int cell, int leafInCell, @Nullable QuickFilter through, Totals into, int bucket) {
     totals = into;
+    quick = through;
     entries[size++] = (long) bucket << 32 | cell << 8 | leafInCell;
   }
 
@@ -68,7 +74,7 @@ final class CoveredCells {
       if (leafInCell == WHOLE_CELL) {
         scratch.met.addWhole(cell);
       } else {
-        scratch.met.addLeaf(cell, leafInCell);
+        scratch.met.addLeaves(cell, 1L << leafInCell);
       }
     }
     return at;
@@ -86,7 +92,7 @@ final class CoveredCells {
         scratch.tally.seed(interval, code, into, buckets[interval]);
       }
     }
-    scratch.search(view, walk.place());
+    scratch.search(view, walk.place(), quick);
     for (int interval = 0; interval < scratch.intervals.size; interval++) {
       scratch.tally.addTo(into, buckets[interval], code, interval);
     }

@@ -8,9 +8,10 @@ import io.gridfold.reading.Totals;
 import io.gridfold.walk.Axis;
 import io.gridfold.walk.Cell;
 import io.gridfold.walk.Column;
+import io.gridfold.walk.QuickFilter;
 import io.gridfold.walk.RowFilter;
-import io.gridfold.walk.ValueRange;
 import io.gridfold.walk.Walk;
+import org.jspecify.annotations.Nullable;
 
 /** Offers one slab's cells to a walk, and then their leaves. The thread that makes it uses it. */
 final class SlabWalk {
@@ -28,32 +29,22 @@ final class SlabWalk {
 
     @Override
     public boolean addTotals(Totals totals, int bucket) {
-      if (cell.squares() > MOST_SQUARES) {
-        return false;
-      }
-      if (!scratch.covered.hasRoomFor(totals)) {
-        scratch.covered.addUp(view, walk);
-      }
-      scratch.covered.add(number, leafInCell, totals, bucket);
-      return true;
+      return cell.squares() <= MOST_SQUARES && take(scratch.covered, null, totals, bucket);
     }
 
     @Override
     public boolean addMatching(RowFilter conditions, Totals totals, int bucket) {
-      ValueRange range = conditions.onlyValueRange();
-      if (range == null || slab.code.isWide()) {
-        return false;
+      return conditions.quick() instanceof QuickFilter quick
+          && FilterSearch.serves(slab)
+          && take(scratch.matching, quick, totals, bucket);
+    }
+
+    private boolean take(
+        CoveredCells taken, @Nullable QuickFilter quick, Totals totals, int bucket) {
+      if (!taken.hasRoomFor(totals)) {
+        taken.addUp(view, walk);
       }
-      RangeSearch search = scratch.ranges;
-      if (!search.isAddingTo(totals, bucket)) {
-        search.finish(slab.code, walk.squares());
-        search.begin(slab.code, range, totals, bucket);
-      }
-      if (leafInCell == CoveredCells.WHOLE_CELL) {
-        search.addCell(slab, number, conditions.key());
-      } else {
-        search.addLeaf(slab, number, leafInCell);
-      }
+      taken.add(number, leafInCell, quick, totals, bucket);
       return true;
     }
   }
@@ -106,7 +97,7 @@ final class SlabWalk {
       }
     }
     scratch.covered.addUp(view, walk);
-    scratch.ranges.finish(slab.code, walk.squares());
+    scratch.matching.addUp(view, walk);
   }
 
   private void offerLeaves() {

@@ -60,6 +60,11 @@ public final class Extremes {
     return ofCells[Tally.SIDES * cell + side];
   }
 
+  /** Whether a cell may have a number from one to another. */
+  public boolean mayHave(int cell, long least, long most) {
+    return ofCell(cell, Tally.GREATEST) >= least && ofCell(cell, Tally.LEAST) >= ~most;
+  }
+
   public void setOfCells(long[] best) {
     System.arraycopy(best, 0, ofCells, 0, ofCells.length);
   }

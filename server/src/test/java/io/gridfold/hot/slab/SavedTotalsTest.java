@@ -11,7 +11,7 @@ class SavedTotalsTest {
   @Test
   void aBoxTakesLittleHeapInAShortSlabAndGetsMoreAsThatGrows() {
     var totals = new SavedTotals(8, 128, new ValueCode(0, 1, Short.SIZE));
-    var box = new SavedBox(new Extent(0, 0, 9, 9), 0, 1);
+    var box = new SavedBox(new Extent(0, 0, 9, 9), null, 0, 1);
     long[] few = totals.of(box, 3);
     long fewBytes = totals.bytes();
     assertSame(few, totals.of(box, 16));

@@ -37,9 +37,11 @@ class SlabFormatTest {
     try (var access = new SlabAccess(version)) {
       assertEquals(dense, access.view(0).slab().bins.hasMoments);
     }
+    SlabVersion rewritten = SlabVersion.of(List.of(SlabRig.write(version.joined(0))));
     var oracle = new SlabOracle(feed.rows(new Random(1)), new Random(2));
     for (int round = 0; round < 5; round++) {
       oracle.verify(version);
+      oracle.verify(rewritten);
     }
   }
 }

@@ -1,0 +1,27 @@
+package io.gridfold.walk;
+
+import io.gridfold.kernel.PackedKernels;
+import io.gridfold.region.Digest;
+
+/**
+ * Conditions that a structure can test and add up in one pass: a range of values, and a set of
+ * tags. Only {@link RowFilter#quick} makes one, so it always stands for all of a filter's
+ * conditions. Any thread may use it.
+ */
+public final class QuickFilter {
+  public final ValueRange values;
+  public final boolean readsTags;
+
+  /** The tags that pass, as {@link PackedKernels#sift} takes them. Nobody changes it. */
+  public final int[] passingTags;
+
+  /** Equal for equal conditions, and for no others. */
+  public final Digest key;
+
+  QuickFilter(ValueRange values, TagCondition tags, Digest key) {
+    this.values = values;
+    this.key = key;
+    readsTags = !tags.passesAll();
+    passingTags = tags.passing();
+  }
+}
