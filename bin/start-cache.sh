@@ -87,7 +87,7 @@ make_cache() {
   options+=(-Xms64m -Xmx384m -XX:MaxDirectMemorySize=128m -XX:ActiveProcessorCount=2
     -Dgridfold.memoryMib=512)
   prepare_step -Xmx64m -XX:TieredStopAtLevel=1 -XX:-UsePerfData -cp "$lib/*" io.gridfold.cli.Main \
-    init --dir secrets {a,b,c}=127.0.0.1
+    init --dir secrets a=127.0.0.1
   prepare_step "${options[@]}" -XX:AOTMode=record -XX:AOTConfiguration=seen -cp "$class_path" \
     io.gridfold.cli.node.Training
   prepare_step "${options[@]}" -XX:AOTMode=create -XX:AOTConfiguration=seen -XX:AOTCache=cache \

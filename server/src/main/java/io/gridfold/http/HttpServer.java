@@ -44,10 +44,10 @@ public final class HttpServer implements AutoCloseable {
     return new HttpServer(settings, service, HttpLimits.forMemory(settings.memoryBytes()));
   }
 
-  /** Starts a listener for the node's own requests. It takes few sockets, and closes at once. */
-  public static HttpServer startForRehearsal(HttpSettings settings, Service service)
+  /** Starts a stand-in's listener. It takes few sockets, and closes at once. */
+  public static HttpServer startForStandIn(HttpSettings settings, Service service)
       throws IOException {
-    HttpLimits limits = HttpLimits.forMemory(settings.memoryBytes()).forRehearsal();
+    HttpLimits limits = HttpLimits.forMemory(settings.memoryBytes()).forStandIn();
     return new HttpServer(settings, service, limits);
   }
 

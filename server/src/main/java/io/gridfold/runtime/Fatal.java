@@ -12,8 +12,11 @@ public final class Fatal {
 
   private Fatal() {}
 
-  /** Logs the failure and ends the process at once. */
+  /** Logs the failure and ends the process at once, unless only a stand-in has failed. */
   public static void halt(Throwable failure) {
+    if (StandInThreads.absorbs(failure)) {
+      return;
+    }
     try {
       StopReason reason = StopReason.of(failure);
       LOG.atError()

@@ -35,6 +35,7 @@ public final class FileDisk implements Disk {
   private static final int MOST_UNSYNCED_BYTES = 8 << 20;
 
   private final Path root;
+  private final boolean syncs;
   private final HiddenLimit hiddenLimit =
       new HiddenLimit(System::nanoTime, HiddenLimit::takesFiles);
   private final OpenCalls calls = new OpenCalls();
@@ -45,6 +46,16 @@ public final class FileDisk implements Disk {
 
   /** Creates the folder if it does not exist. */
   public FileDisk(Path root) {
+    this(root, true);
+  }
+
+  /** One that never syncs, for files that nobody will miss. */
+  static FileDisk forScratch(Path root) {
+    return new FileDisk(root, false);
+  }
+
+  private FileDisk(Path root, boolean syncs) {
+    this.syncs = syncs;
     this.root = root.toAbsolutePath().normalize();
     writing("", () -> Files.createDirectories(this.root));
   }
@@ -212,11 +223,17 @@ public final class FileDisk implements Disk {
     }
   }
 
-  private static void syncNames(Path folder) throws IOException {
+  private void syncNames(Path folder) throws IOException {
     try (FileChannel names = FileChannel.open(folder)) {
-      names.force(true);
+      force(names, true);
     } catch (NoSuchFileException deleted) {
       // Syncing the folders above it makes its absence durable.
+    }
+  }
+
+  private void force(FileChannel file, boolean withMetadata) throws IOException {
+    if (syncs) {
+      file.force(withMetadata);
     }
   }
 
@@ -352,7 +369,7 @@ public final class FileDisk implements Disk {
     @Override
     public void sync() {
       try (var _ = calls.begin()) {
-        file.force(false);
+        force(file, false);
         unsyncedBytes = 0;
       } catch (IOException e) {
         // Even for lack of room: the kernel has dropped the pages, and a second try would pass.

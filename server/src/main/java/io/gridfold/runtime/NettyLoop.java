@@ -33,6 +33,7 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
             TASK_TURN_MILLIS);
     // A thread inherits the priority of the one that starts it, so it starts here.
     events.execute(() -> {});
+    StandInThreads.adopt(events);
   }
 
   @Override

@@ -6,21 +6,18 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.util.Objects;
 
 /** Java's own thread priorities do nothing on Linux, where setpriority acts on one thread. */
-@SuppressWarnings("restricted")
 final class Nice {
   private static final int PRIO_PROCESS = 0;
   private static final String THREADS = "/proc/self/task";
   private static final MethodHandle SET_PRIORITY =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
-              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+      ReadAdvice.find("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+  private static final MethodHandle GET_PRIORITY =
+      ReadAdvice.find("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
 
   private Nice() {}
 
@@ -48,8 +45,10 @@ final class Nice {
 
   private static void set(int thread, int nice) {
     try {
-      // It fails only if the whole process is nicer than this already.
-      int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, thread, nice);
+      // Root could make a thread less nice than the one that started it, and nobody else.
+      if (nice > (int) GET_PRIORITY.invokeExact(PRIO_PROCESS, thread)) {
+        int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, thread, nice);
+      }
     } catch (Throwable failure) {
       Fatal.halt(failure);
     }

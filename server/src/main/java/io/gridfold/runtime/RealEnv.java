@@ -46,6 +46,28 @@ public final class RealEnv {
       PeerSettings peers,
       Meters meters)
       throws IOException {
+    new NettyLoop("collector").every(COLLECT_NANOS, MappingRoom::collectIfAny);
+    return start(
+        new FileDisk(folder),
+        () -> voucherOf(folder, clusterId, lone, peers),
+        scheduler,
+        peers,
+        meters);
+  }
+
+  /** The same for a node among {@link StandInThreads}, of which nothing outlasts the process. */
+  public static Env startStandIn(
+      Path folder, Scheduler scheduler, PeerSettings peers, Meters meters) throws IOException {
+    return start(FileDisk.forScratch(folder), Voucher::onHeap, scheduler, peers, meters);
+  }
+
+  private interface VoucherSource {
+    Voucher open() throws IOException;
+  }
+
+  private static Env start(
+      FileDisk disk, VoucherSource voucher, Scheduler scheduler, PeerSettings peers, Meters meters)
+      throws IOException {
     var main = new NettyLoop("main");
     var resolver = new Pool("resolver", 2, () -> {}, meters);
     var threads = new PeerThreads(main, new NettyLoop("bulk"), resolver);
@@ -55,7 +77,6 @@ public final class RealEnv {
         main,
         scheduler,
         meters.timer("gridfold_loop_delay_seconds", "How late the main loop runs a timer"));
-    new NettyLoop("collector").every(COLLECT_NANOS, MappingRoom::collectIfAny);
     return new Env(
         main,
         new NettyLoop("consensus"),
@@ -66,8 +87,8 @@ public final class RealEnv {
         scheduler.pools.background,
         scheduler.pools.io,
         network,
-        new FileDisk(folder),
-        voucherOf(folder, clusterId, lone, peers),
+        disk,
+        voucher.open(),
         new SplittableRandom(new SecureRandom().nextLong()),
         InstantSource.system(),
         meters,

@@ -25,6 +25,7 @@ public final class Scheduler {
             cores, new DefaultThreadFactory("http", true), HalfOpenEpoll.newFactory());
     // A thread inherits the priority of the one that starts it, so they start here.
     sockets.forEach(loop -> loop.execute(() -> {}));
+    StandInThreads.adopt(sockets);
     pools = new SharePolicy<>(loops, small, System::nanoTime, new RealPools(meters));
   }
 

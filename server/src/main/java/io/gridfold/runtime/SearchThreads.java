@@ -35,9 +35,13 @@ final class SearchThreads implements QueryLoops {
   private void work(SearchQueue.Worker worker, Semaphore woken, int nice) {
     Nice.set(nice);
     own.set(worker);
-    while (true) {
-      woken.acquireUninterruptibly();
-      takeTurn(worker);
+    try {
+      while (true) {
+        woken.acquire();
+        takeTurn(worker);
+      }
+    } catch (InterruptedException e) {
+      Fatal.halt(e);
     }
   }
 

@@ -59,8 +59,8 @@ class BusyListenerTest {
   @Test
   void itStopsAtItsLimitOnSockets() throws IOException {
     var settings = TestNode.settings(events, Tokens.NONE, 1 << 20);
-    try (var server = HttpServer.startForRehearsal(settings, new MemoryService())) {
-      assertEquals(100 - 8, leftInTheKernel(server.port(), 100));
+    try (var server = HttpServer.startForStandIn(settings, new MemoryService())) {
+      assertEquals(100 - 32, leftInTheKernel(server.port(), 100));
     }
   }
 

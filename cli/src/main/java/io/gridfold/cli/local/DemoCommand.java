@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -48,6 +49,8 @@ public final class DemoCommand implements Callable<Integer> {
     if (scratch != null) {
       options.dir = scratch;
     }
+    // Its own feed is light, and warms the nodes.
+    options.warmUp = Objects.requireNonNullElse(options.warmUp, "off");
     try (var cluster = new LocalCluster(options, 3)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> end(cluster, scratch), "clean-up"));
       cluster.start();

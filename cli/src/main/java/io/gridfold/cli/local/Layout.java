@@ -106,6 +106,9 @@ record Layout(LocalOptions options, Path dir, int nodes, Identity identity) {
     if (!options.cores.isEmpty()) {
       command.addAll(List.of("--cores", options.cores.get(node % options.cores.size())));
     }
+    if (options.warmUp != null) {
+      command.addAll(List.of("--warm-up", options.warmUp));
+    }
     if (options.baseMap != null) {
       command.addAll(List.of("--base-map", options.baseMap));
     }

@@ -32,6 +32,12 @@ final class LocalOptions {
       description = "Pins node i to range i, as in 0-3,4-7,8-11. A shorter list repeats.")
   List<String> cores = new ArrayList<>();
 
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      description = "As for a node. With off, large nodes start sooner, but are slow at first.")
+  @Nullable String warmUp;
+
   @Option(names = "--base-map", paramLabel = "URL", description = "Map tiles, with {z}/{x}/{y}.")
   @Nullable String baseMap;
 

@@ -1,26 +1,19 @@
 package io.gridfold.cli.node;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.gridfold.reading.Piece;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
-import java.util.UUID;
 import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Draws requests for the {@link Training} and the {@link RequestRehearsal}: the traffic of one
- * city, as varied as real traffic. The readings' clock runs fast and reaches the present at the
- * end, so that the index comes to span minutes. One thread uses it.
+ * Draws requests for a {@link MadeUpLoad}: the traffic of one city, as varied as real traffic. The
+ * readings' clock runs fast and reaches the present at the end, so that the index comes to span
+ * minutes. One thread uses it.
  */
 final class MadeUpRequests {
-  static final String DATASET = "made-up-" + UUID.randomUUID();
-
-  private static final String PATH = "/v1/datasets/" + DATASET;
+  private static final String PATH = "/v1/datasets/made-up";
   private static final long SPAN_MILLIS = 120_000;
   private static final int CARS = 20_000;
 
@@ -35,25 +28,11 @@ final class MadeUpRequests {
     static Request get(String path) {
       return new Request(path, "", "");
     }
-
-    /** Reads the whole reply, and gives its status. */
-    int sendOn(HttpURLConnection call) throws IOException {
-      if (!type.isEmpty()) {
-        call.setRequestProperty("Content-Type", type);
-        call.setDoOutput(true);
-        call.getOutputStream().write(body.getBytes(US_ASCII));
-      }
-      int status = call.getResponseCode();
-      try (var reply = status < 400 ? call.getInputStream() : call.getErrorStream()) {
-        reply.transferTo(OutputStream.nullOutputStream());
-      }
-      return status;
-    }
   }
 
   private final SplittableRandom random;
   private final DoubleSupplier progress;
-  private Request last = Request.get("/v1/status");
+  private @Nullable Request last;
 
   /** The progress goes from 0 to 1. */
   MadeUpRequests(int seed, DoubleSupplier progress) {
@@ -63,25 +42,23 @@ final class MadeUpRequests {
 
   /** Mostly CSV of a thousand rows. Some are small, NDJSON, or sent twice. */
   Request write() {
-    if (random.nextInt(30) == 0) {
+    if (last != null && random.nextInt(100) == 0) {
       return last;
     }
-    boolean json = random.nextInt(10) == 0;
-    int rows = json || random.nextInt(4) == 0 ? 1 + random.nextInt(40) : 1_000;
-    boolean wide = random.nextInt(100) == 0;
+    boolean json = random.nextInt(40) == 0;
+    int rows = json || random.nextInt(5) > 0 ? 1 + random.nextInt(100) : 1_000;
     var body = new StringBuilder(rows * 80).append(json ? "" : "sensor,time,lat,lon,value\n");
     String time = "";
     for (int row = 0; row < rows; row++) {
       time = row % 100 == 0 ? time(random.nextInt(100)) : time;
       boolean parked = random.nextInt(10) == 0;
-      body.append(json ? "{\"sensor\":\"" : "").append(wide ? "" : "WARMINGCAR");
+      body.append(json ? "{\"sensor\":\"" : "").append("WARMINGCAR");
       body.append(1_000_000 + random.nextInt(CARS)).append(json ? "\",\"time\":\"" : ",");
       body.append(random.nextInt(100) == 0 ? time(random.nextInt(60_000)) : time);
       degrees(body.append(json ? "\",\"lat\":" : ","), 52, parked ? CENTRE : place(random));
       degrees(body.append(json ? ",\"lon\":" : ","), 13, parked ? CENTRE : place(random));
-      body.append(json ? ",\"value\":" : ",")
-          .append(parked ? 0 : random.nextInt(wide ? 1 << 24 : 130));
-      body.append('.').append(random.nextInt(wide ? 1_000_000 : 10)).append(json ? "}\n" : "\n");
+      body.append(json ? ",\"value\":" : ",").append(parked ? 0 : random.nextInt(130));
+      body.append('.').append(random.nextInt(10)).append(json ? "}\n" : "\n");
     }
     last =
         new Request(
@@ -92,15 +69,15 @@ final class MadeUpRequests {
   /** Mostly one window, some series, and a few of everything else. */
   Request read() {
     long behind = behindMillis();
-    int window = 1_000 * random.nextInt(1, 20);
-    String to = random.nextBoolean() ? "now" : "now-" + behind + "ms";
+    int window = 250 << random.nextInt(9);
+    String to = random.nextInt(8) > 0 ? "now" : "now-" + (behind + window) + "ms";
     String range = "&from=now-" + (behind + 4L * window) + "ms&to=" + to;
-    if (random.nextInt(8) == 0) {
+    if (random.nextInt(100) == 0) {
       return selective(
           range + (random.nextInt(10) == 0 ? "&step=" + (window + behind) / 2 + "ms" : ""));
     }
     return Request.get(
-        switch (random.nextInt(400)) {
+        switch (random.nextInt(2000)) {
           case 0 -> "/v1/status";
           case 1 -> "/v1/datasets";
           case 2, 3 -> PATH + "/readings?bbox=" + box(1) + range;
@@ -116,11 +93,6 @@ final class MadeUpRequests {
                       ? "&window=" + 2 * window + "ms&step=" + (window + behind) / 4 + "ms"
                       : "");
         });
-  }
-
-  Request aggregate() {
-    Request next = read();
-    return next.path.startsWith(PATH + "/aggregate") ? next : aggregate();
   }
 
   /** A few pieces near the centre, whose window moves on every few seconds. */

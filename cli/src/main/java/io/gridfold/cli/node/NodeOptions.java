@@ -164,8 +164,7 @@ final class NodeOptions {
   @Option(
       names = "--warm-up",
       paramLabel = "TIME",
-      description =
-          "After a restart, the longest to stay unready while clients are too many: up to 40s, or off.")
+      description = "The longest to stay unready while its code is compiled: up to 40s, or off.")
   @Nullable String warmUp;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Changes a threshold.")

@@ -71,6 +71,10 @@ final class Secrets {
     return peerTls;
   }
 
+  StandIn.Security forStandIn() {
+    return new StandIn.Security(clientTls(), peerTls.forStandIns(self));
+  }
+
   /** Goes on until the process ends. */
   void follow(HttpServer http, Node node) {
     var withdrawal = new Withdrawal(self, node.service()::status, node::standAside);

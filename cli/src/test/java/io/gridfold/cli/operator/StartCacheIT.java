@@ -79,7 +79,8 @@ class StartCacheIT {
   @Test
   void aLargeNodeThatIsKilledMeanwhileLeavesNoTraining() throws Exception {
     Process node = start("1g", "");
-    Gridfold.await("the training", () -> Files.exists(caches.resolve("training/a/tiles")));
+    Gridfold.await(
+        "the training", () -> Files.exists(caches.resolve("training/warm-up/stand-in-0/tiles")));
     List<ProcessHandle> helpers = node.descendants().toList();
     assertEquals(1, trainers().size());
     killAll();

@@ -78,7 +78,7 @@ public record HttpLimits(
     return of(memoryBytes, files());
   }
 
-  private static long files() {
+  public static long files() {
     return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
         .getMaxFileDescriptorCount();
   }
@@ -111,9 +111,9 @@ public record HttpLimits(
         Duration.ofMinutes(5));
   }
 
-  /** A rehearsal's sockets come out of the node's own half of the files, and it needs only one. */
-  public HttpLimits forRehearsal() {
-    int few = 8;
+  /** A stand-in's sockets come out of the node's own half of the files. */
+  public HttpLimits forStandIn() {
+    int few = 32;
     return new HttpLimits(few, few / 2, timeout, replyTimeout, idle, few, Duration.ZERO);
   }
 

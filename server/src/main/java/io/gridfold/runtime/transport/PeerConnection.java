@@ -129,10 +129,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<PeerFrame> {
     if (!means(hello.to(), settings.self())) {
       throw new IllegalStateException(from + " expects " + hello.to() + " at this address");
     }
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    if (tls != null) {
-      var subject = tls.engine().getSession().getPeerPrincipal();
-      if (!PeerTls.names(subject, from)) {
+    if (settings.tls() instanceof PeerTls tls) {
+      var subject =
+          channel.pipeline().get(SslHandler.class).engine().getSession().getPeerPrincipal();
+      if (!tls.vouchesFor(subject, from)) {
         throw new IllegalStateException("it is " + from + ", with the certificate of " + subject);
       }
     }

@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.security.Principal;
+import java.util.function.UnaryOperator;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 
@@ -22,8 +23,25 @@ public final class PeerTls {
   private final ChannelGroup secured = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private volatile Sides sides;
 
+  /** Whose certificate a peer must show. */
+  private final UnaryOperator<NodeId> owner;
+
   public PeerTls(Sides sides) {
+    this(sides, UnaryOperator.identity());
+  }
+
+  private PeerTls(Sides sides, UnaryOperator<NodeId> owner) {
     this.sides = sides;
+    this.owner = owner;
+  }
+
+  /** For the stand-ins in this node's process. They all show its certificate, and take no other. */
+  public PeerTls forStandIns(NodeId self) {
+    return new PeerTls(sides, _ -> self);
+  }
+
+  boolean vouchesFor(Principal subject, NodeId peer) {
+    return names(subject, owner.apply(peer));
   }
 
   /** Open connections go on as they are. */

@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class RehearsalListenerTest {
+class StandInListenerTest {
   @Test
   void strangersGetOnlyAFewOfTheNodesFiles() throws Exception {
     var loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
@@ -36,12 +36,12 @@ class RehearsalListenerTest {
             8 << 20,
             null);
     var strangers = new ArrayList<Socket>();
-    try (var server = HttpServer.startForRehearsal(settings, new MemoryService())) {
-      for (int i = 0; i < 40; i++) {
+    try (var server = HttpServer.startForStandIn(settings, new MemoryService())) {
+      for (int i = 0; i < 100; i++) {
         strangers.add(new Socket(settings.host(), server.port()));
         // The loop looks at its listener before it runs a delayed task.
         int open = loop.schedule(server::openConnections, 1, MILLISECONDS).get();
-        assertTrue(open < 16, open + " sockets are open");
+        assertTrue(open < 40, open + " sockets are open");
       }
     } finally {
       for (Socket stranger : strangers) {
