@@ -27,7 +27,6 @@ import io.gridfold.store.StoreSettings;
 import io.gridfold.tile.TileMessage;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -177,11 +176,11 @@ public final class Node {
   }
 
   /**
-   * Keeps the node unready until {@link #endWarmUp}, though once it has caught up it serves whoever
-   * asks. The listener is given each write and aggregate as it begins, on any thread.
+   * Keeps the node unready until {@link #endWarmUp}. Meanwhile it takes requests, but searches only
+   * the tiles that have no fitter replica.
    */
-  public void beginWarmUp(Consumer<CompletableFuture<?>> listener) {
-    service.whileWarming = listener;
+  public void beginWarmUp() {
+    service.warming = true;
   }
 
   /**
@@ -205,7 +204,7 @@ public final class Node {
   }
 
   public void endWarmUp() {
-    service.whileWarming = null;
+    service.warming = false;
   }
 
   /** Replaces what this node adds to the status's warnings. */

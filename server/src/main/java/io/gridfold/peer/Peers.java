@@ -153,6 +153,9 @@ public final class Peers {
 
   /** Whether the node has not been ready since its start. If so, it is asked again now and then. */
   public boolean isStarting(NodeId node) {
+    if (node.equals(self)) {
+      return !wasReady;
+    }
     if (starting.contains(node) && !hasAnsweredWithin(node, PROBE_AGAIN_NANOS)) {
       probe(node);
     }

@@ -156,6 +156,11 @@ public final class QueryGateway {
             .anyMatch(chooser.roomElsewhere::isWorthAsking);
   }
 
+  /** Whether even a small query should not be searched in this node's replica. */
+  boolean leavesToOthers(int tile) {
+    return chooser.leavesToOthers(tile);
+  }
+
   /** Takes a read, and goes on with its plan if it has one. */
   void admit(Question question, long deadlineNanos, @Nullable Plan plan, boolean large) {
     var read = new Admitted(question, deadlineNanos, large, memory.new Claim());

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -84,14 +85,15 @@ public final class ReadServer {
 
   /**
    * Pins the serving replicas that have reached a cut which the view has. Those that rest are left
-   * out, until a read wakes them.
+   * out too, until a read wakes them.
    */
-  public PinnedCut pinAll(long cut) {
+  public PinnedCut pinAll(long cut, IntPredicate leftOut) {
     var held = new Int2ObjectHashMap<PinnedCut.Held>();
     var awaited = new HashSet<Integer>();
     for (Replica replica : tiles.awake()) {
       if (!(replica.follower instanceof Follower follower)
-          || !replica.tile.replicas().contains(context.self())) {
+          || !replica.tile.replicas().contains(context.self())
+          || leftOut.test(replica.id())) {
         continue;
       }
       if (!follower.hasReached(cut)) {

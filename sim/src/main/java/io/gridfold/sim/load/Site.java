@@ -4,7 +4,6 @@ import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.ledger.map.NodeInfo.MachineShare;
-import io.gridfold.node.EarlyClients;
 import io.gridfold.node.Node;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -88,24 +87,7 @@ final class Site implements AutoCloseable {
 
   private void warmUp(Member member, Node node) {
     NodeThreads threads = hardware.threadsOf(member.host()).orElseThrow();
-    var clients = new EarlyClients(world::nowNanos);
-    node.beginWarmUp(clients::follow);
     node.rehearse(threads::putCompilerLast);
-    when(
-        () -> !threads.isLaunching(),
-        () -> when(clients.beginWait(node::hasCaughtUp, 40 * SECONDS), node::endWarmUp));
-  }
-
-  private void when(BooleanSupplier condition, Runnable action) {
-    world.after(
-        10 * MILLIS,
-        () -> {
-          if (condition.getAsBoolean()) {
-            action.run();
-          } else {
-            when(condition, action);
-          }
-        });
   }
 
   Cars feed(int rowsPerSecond, int secondsBehind) {
