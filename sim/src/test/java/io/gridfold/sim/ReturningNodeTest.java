@@ -51,11 +51,8 @@ class ReturningNodeTest {
     restartCold(List.of(member));
     assertTrue(started.getLast().hasCaughtUp());
     var reads = new ArrayList<TileMessage.Read>();
-    scene.swallow(
-        (to, message) ->
-            to.equals(member.host())
-                && message instanceof TileMessage.Read read
-                && !reads.add(read));
+    scene.swallow((to, message) ->
+        to.equals(member.host()) && message instanceof TileMessage.Read read && !reads.add(read));
 
     long before = searchedWhole();
     assertEquals(BURST, answeredOfABurst(member));
@@ -119,8 +116,6 @@ class ReturningNodeTest {
     var answers = askABurst(through);
     scene.world.runFor(SECONDS);
     assertTrue(answers.stream().allMatch(CompletableFuture::isDone));
-    return answers.stream()
-        .filter(answer -> !answer.isCompletedExceptionally())
-        .count();
+    return answers.stream().filter(answer -> !answer.isCompletedExceptionally()).count();
   }
 }
