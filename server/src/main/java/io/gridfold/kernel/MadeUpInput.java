@@ -24,6 +24,8 @@ final class MadeUpInput {
   private final long[] scans = new long[ROOM];
   private final int[] parts = new int[ROOM];
   private final MemorySegment outside = Arena.global().allocate(ROOM);
+  private final TagSet[] tagSets = {
+ new TagSet(new int[] {0, 1}, new int[] {2}), new TagSet(new int[0], new int[] {1, 2, 3, 4, 5})};
   private int calls;
 
   /** Each size comes twice, once for each form. */
@@ -73,7 +75,7 @@ final class MadeUpInput {
     }
     for (int filters = 0; filters <= 2; filters++) {
       form.scan(scans, 0, few, filters, moreLongs);
-      form.sift(scans, 0, few, filters, ints, moreLongs);
+      form.sift(scans, 0, few, filters, tagSets[tests % tagSets.length], 1, 99, moreLongs);
     }
     form.scanParts(ints, ints, longs, longs, parts, 0, few, longs, moreLongs);
     form.addMarked(column, 0, rows, marks, moreLongs);

@@ -32,18 +32,6 @@ public interface PackedKernels {
   int SCAN_WORDS = 10;
 
   /**
-   * The ints that say which rows pass a sift. The first 16 have a bit for each number in a tag's
-   * low nine bits, and the next four for each in its other seven. The least number that passes
-   * follows, and how many more do.
-   */
-  int LOW_TAG_BITS = 9;
-
-  int HIGH_TAGS = 16;
-  int LEAST_NUMBER = 20;
-  int MORE_NUMBERS = 21;
-  int PASSING_INTS = 32;
-
-  /**
    * A filter's words: a column, its least number that passes, and how many more do. Both count
    * modulo 2^32.
    */
@@ -69,10 +57,10 @@ public interface PackedKernels {
   void scan(long[] scans, int firstScan, int endScan, int filters, long[] totals);
 
   /**
-   * The same for the rows that also have a tag and a number that pass, with no filter, one or two.
+   * The same for the rows that also have a tag of a set and a number from one to another, with no filter, one or two.
    * The numbers have up to 32 bits. Tags of no width are 0, but need an address that can be read.
    */
-  void sift(long[] scans, int firstScan, int endScan, int filters, int[] passing, long[] totals);
+  void sift(long[] scans, int firstScan, int endScan, int filters, TagSet passing, int least, int most, long[] totals);
 
   /** The sum of a range of numbers of up to 32 bits. */
   long sum(long column, int from, int until);

@@ -17,28 +17,20 @@ final class ScalarPackedKernels implements PackedKernels {
 
   @Override
   public void sift(
-      long[] scans, int firstScan, int endScan, int filters, int[] passing, long[] totals) {
+      long[] scans, int firstScan, int endScan, int filters, TagSet passing, int least, int most, long[] totals) {
     put(totals, 0, 0, 0, 0, 0);
     for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
       for (long row = scans[at + FROM]; row < scans[at + UNTIL]; row++) {
-        if (passes(passing, (int) Packed.get(scans[at + TAGS], row))
+        if (passing.verdict((int) Packed.get(scans[at + TAGS], row)) != 0
             && (filters < 1 || passes(scans, at + FIRST_FILTER, row))
             && (filters < 2 || passes(scans, at + SECOND_FILTER, row))) {
           long number = Packed.get(scans[at + NUMBERS], row);
-          if (((number - passing[LEAST_NUMBER]) & 0xFFFF_FFFFL) <= passing[MORE_NUMBERS]) {
+          if (number >= least && number <= most) {
             add(totals, number);
           }
         }
       }
     }
-  }
-
-  private static boolean passes(int[] passing, int tag) {
-    int high = tag >>> LOW_TAG_BITS;
-    return (passing[(tag >>> 5) % HIGH_TAGS] >>> tag
-            & passing[HIGH_TAGS + (high >>> 5)] >>> high
-            & 1)
-        != 0;
   }
 
   private static boolean passes(long[] scans, int filter, long row) {

@@ -49,6 +49,8 @@ final class VectorPackedKernels implements PackedKernels {
   private static final byte[] PICKS = new byte[(Integer.SIZE + 1) * Integer.BYTES * LANES];
 
   private static final int[] SHIFTS = new int[(Integer.SIZE + 1) * LANES];
+  private static final int[] MASKS = new int[SHIFTS.length];
+  private static final short[] NO_SHORTS = new short[2 * LANES];
   private static final short[] SHORT_LANES = new short[2 * LANES];
   private static final int[] INT_LANES = new int[LANES];
 
@@ -65,6 +67,7 @@ final class VectorPackedKernels implements PackedKernels {
       INT_LANES[lane] = lane ^ SIGN;
       for (int width = 0; width <= Integer.SIZE; width++) {
         SHIFTS[width * LANES + lane] = lane * width % Byte.SIZE;
+        MASKS[width * LANES + lane] = (int) Packed.mask(width);
         for (int i = 0; i < Integer.BYTES; i++) {
           PICKS[Integer.BYTES * (width * LANES + lane) + i] = (byte) (lane * width / Byte.SIZE + i);
         }
@@ -285,15 +288,110 @@ final class VectorPackedKernels implements PackedKernels {
         maxes.reduceLanes(VectorOperators.MAX));
   }
 
-  /** Each tag looks up its two bits with a permutation, so any set of tags costs the same. */
   @Override
   public void sift(
-      long[] scans, int firstScan, int endScan, int filters, int[] passing, long[] totals) {
+      long[] scans, int firstScan, int endScan, int filters, TagSet passing, int least, int most, long[] totals) {
     int width = Packed.widthOf(scans[SCAN_WORDS * firstScan + NUMBERS]);
-    if (width > WIDEST) {
-      SCALAR.sift(scans, firstScan, endScan, filters, passing, totals);
-      return;
+    int widest = width;
+    for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
+      widest = Math.max(widest, Packed.widthOf(scans[at + TAGS]));
     }
+    if (width > WIDEST) {
+      SCALAR.sift(scans, firstScan, endScan, filters, passing, least, most, totals);
+    } else if (filters == 0 && widest <= SHORT_WIDTH && passing.ranges.length > 0) {
+      siftShorts(scans, firstScan, endScan, passing.ranges, least, most, totals);
+    } else {
+      siftInts(scans, firstScan, endScan, filters, passing.bits, least, most, totals);
+    }
+  }
+
+  /** It unpacks as {@link #unpack(long, int, short[])} does. */
+  private static void siftShorts(
+      long[] scans, int firstScan, int endScan, short[] ranges, int least, int most, long[] totals) {
+    int width = Packed.widthOf(scans[SCAN_WORDS * firstScan + NUMBERS]);
+    ShortVector none = ShortVector.zero(SHORTS);
+    ShortVector greatest = ShortVector.broadcast(SHORTS, Short.MAX_VALUE);
+    IntVector sums = IntVector.zero(INTS);
+    ShortVector counts = none;
+    ShortVector mins = greatest;
+    ShortVector maxes = none;
+    ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * 2 * width);
+    IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * 2 * width);
+    IntVector low = IntVector.fromArray(INTS, MASKS, LANES * width);
+    IntVector high = low.lanewise(LSHL, Short.SIZE);
+    IntVector gap = IntVector.broadcast(INTS, Short.SIZE - width);
+    // Each is added to, which keeps the compiler from broadcasting it again in the loop.
+    ShortVector zero = ShortVector.fromArray(SHORTS, NO_SHORTS, 0);
+    ShortVector leastNumber = zero.add((short) (least ^ Short.MIN_VALUE));
+    ShortVector numberCount = zero.add((short) ((most - least + 1) ^ Short.MIN_VALUE));
+    ShortVector firstLow = zero.add(ranges[0]);
+    ShortVector firstLows = zero.add(ranges[1]);
+    ShortVector secondLow = zero.add(ranges[2]);
+    ShortVector secondLows = zero.add(ranges[3]);
+    ShortVector firstTag = zero.add(ranges[4]);
+    ShortVector firstTags = zero.add(ranges[5]);
+    ShortVector secondTag = zero.add(ranges[6]);
+    ShortVector secondTags = zero.add(ranges[7]);
+    for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
+      int from = (int) scans[at + FROM];
+      int until = (int) scans[at + UNTIL];
+      long numbers = Packed.address(scans[at + NUMBERS], from & -ALIGNED_ROWS);
+      int tagWidth = Packed.widthOf(scans[at + TAGS]);
+      long tags = Packed.address(scans[at + TAGS], from & -ALIGNED_ROWS);
+      ByteVector tagPicks =
+          ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * 2 * tagWidth);
+      IntVector tagShifts = IntVector.fromArray(INTS, SHIFTS, LANES * 2 * tagWidth);
+      IntVector tagLow = IntVector.fromArray(INTS, MASKS, LANES * tagWidth);
+      IntVector tagHigh = tagLow.lanewise(LSHL, Short.SIZE);
+      IntVector tagGap = IntVector.broadcast(INTS, Short.SIZE - tagWidth);
+      ShortVector length = zero.add((short) ((until - from) ^ Short.MIN_VALUE));
+      ShortVector ranks =
+          ShortVector.fromArray(SHORTS, SHORT_LANES, 0).sub((short) (from & (ALIGNED_ROWS - 1)));
+      for (long row = from & -ALIGNED_ROWS; row < until; row += 2L * LANES) {
+        ByteVector raw = ByteVector.fromMemorySegment(BYTES, ALL, numbers, ORDER);
+        IntVector pairs = picks.selectFrom(raw).reinterpretAsInts().lanewise(LSHR, shifts);
+        ShortVector number =
+            pairs.lanewise(LSHL, gap).and(high).or(pairs.and(low)).reinterpretAsShorts();
+        raw = ByteVector.fromMemorySegment(BYTES, ALL, tags, ORDER);
+        pairs = tagPicks.selectFrom(raw).reinterpretAsInts().lanewise(LSHR, tagShifts);
+        ShortVector tag =
+            pairs.lanewise(LSHL, tagGap).and(tagHigh).or(pairs.and(tagLow)).reinterpretAsShorts();
+        ShortVector part = tag.and((short) TagSet.LOW_MASK);
+        VectorMask<Short> in =
+            ranks
+                .lt(length)
+                .and(number.sub(leastNumber).lt(numberCount))
+                .andNot(
+                    part.sub(firstLow)
+                        .lt(firstLows)
+                        .or(part.sub(secondLow).lt(secondLows))
+                        .or(tag.sub(firstTag).lt(firstTags))
+                        .or(tag.sub(secondTag).lt(secondTags)));
+        ShortVector taken = none.blend(number, in);
+        pairs = taken.reinterpretAsInts();
+        sums = sums.add(pairs.lanewise(LSHR, Short.SIZE).add(pairs.and(low)));
+        mins = mins.min(greatest.blend(number, in));
+        maxes = maxes.max(taken);
+        counts = counts.sub(in.toVector());
+        ranks = ranks.add((short) (2 * LANES));
+        numbers += 2L * STRIDE * width;
+        tags += 2L * STRIDE * tagWidth;
+      }
+    }
+    IntVector lows = mins.reinterpretAsInts();
+    IntVector highs = maxes.reinterpretAsInts();
+    IntVector pairs = counts.reinterpretAsInts();
+    int count = pairs.lanewise(LSHR, Short.SIZE).add(pairs.and(0xFFFF)).reduceLanes(ADD);
+    int min = lows.min(lows.lanewise(LSHL, Short.SIZE)).reduceLanes(VectorOperators.MIN);
+    int max = highs.max(highs.lanewise(LSHL, Short.SIZE)).reduceLanes(VectorOperators.MAX);
+    ScalarPackedKernels.put(
+        totals, count, sums.reduceLanes(ADD), 0, min >> Short.SIZE, max >> Short.SIZE);
+  }
+
+  /** Each tag looks up its two bits with permutations, so any set of tags costs the same. */
+  private static void siftInts(
+      long[] scans, int firstScan, int endScan, int filters, int[] bits, int leastNumber, int mostNumber, long[] totals) {
+    int width = Packed.widthOf(scans[SCAN_WORDS * firstScan + NUMBERS]);
     IntVector none = IntVector.zero(INTS);
     IntVector most = IntVector.broadcast(INTS, Integer.MAX_VALUE);
     IntVector sums = none;
@@ -303,11 +401,11 @@ final class VectorPackedKernels implements PackedKernels {
     ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
     IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
     IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
-    IntVector least = IntVector.broadcast(INTS, passing[LEAST_NUMBER] ^ SIGN);
-    IntVector more = IntVector.broadcast(INTS, passing[MORE_NUMBERS] ^ SIGN);
-    IntVector firstTags = IntVector.fromArray(INTS, passing, 0);
-    IntVector laterTags = IntVector.fromArray(INTS, passing, HIGH_TAGS - LANES);
-    IntVector highTags = IntVector.fromArray(INTS, passing, HIGH_TAGS);
+    IntVector least = IntVector.broadcast(INTS, leastNumber ^ SIGN);
+    IntVector more = IntVector.broadcast(INTS, (mostNumber - leastNumber) ^ SIGN);
+    IntVector firstTags = IntVector.fromArray(INTS, bits, 0);
+    IntVector laterTags = IntVector.fromArray(INTS, bits, TagSet.LOW_INTS - LANES);
+    IntVector highTags = IntVector.fromArray(INTS, bits, TagSet.LOW_INTS);
     int count = 0;
     for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
       int from = (int) scans[at + FROM];
@@ -355,10 +453,10 @@ final class VectorPackedKernels implements PackedKernels {
                 .lanewise(LSHR, tagShifts)
                 .and(tagMask);
         IntVector word = tag.lanewise(LSHR, 5);
-        IntVector high = tag.lanewise(LSHR, LOW_TAG_BITS);
+        IntVector high = tag.lanewise(LSHR, TagSet.LOW_BITS);
         IntVector verdicts =
             word.selectFrom(firstTags)
-                .blend(word.selectFrom(laterTags), word.and(HIGH_TAGS / 2).compare(GT, none))
+                .blend(word.selectFrom(laterTags), word.and(TagSet.LOW_INTS / 2).compare(GT, none))
                 .lanewise(LSHR, tag)
                 .and(high.lanewise(LSHR, 5).selectFrom(highTags).lanewise(LSHR, high))
                 .and(1);

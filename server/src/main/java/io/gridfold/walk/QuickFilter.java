@@ -1,6 +1,6 @@
 package io.gridfold.walk;
 
-import io.gridfold.kernel.PackedKernels;
+import io.gridfold.kernel.TagSet;
 import io.gridfold.region.Digest;
 
 /**
@@ -10,18 +10,14 @@ import io.gridfold.region.Digest;
  */
 public final class QuickFilter {
   public final ValueRange values;
-  public final boolean readsTags;
-
-  /** The tags that pass, as {@link PackedKernels#sift} takes them. Nobody changes it. */
-  public final int[] passingTags;
+  public final TagSet tags;
 
   /** Equal for equal conditions, and for no others. */
   public final Digest key;
 
   QuickFilter(ValueRange values, TagCondition tags, Digest key) {
     this.values = values;
+    this.tags = tags.passing();
     this.key = key;
-    readsTags = !tags.passesAll();
-    passingTags = tags.passing();
   }
 }

@@ -1,6 +1,6 @@
 package io.gridfold.walk;
 
-import io.gridfold.kernel.PackedKernels;
+import io.gridfold.kernel.TagSet;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Where;
 import io.gridfold.region.Overlap;
@@ -45,25 +45,10 @@ final class TagCondition implements Condition {
     return angleEdges.length + codeEdges.length == 0;
   }
 
-  /**
-   * A bit for each angle and each combination that passes, where a kernel's quick filter has them.
-   */
-  int[] passing() {
-    int[] bits = new int[PackedKernels.LEAST_NUMBER];
-    Arrays.fill(bits, -1);
-    for (int edge : angleEdges) {
-      flip(bits, edge, PackedKernels.HIGH_TAGS);
-    }
-    for (int edge : codeEdges) {
-      flip(bits, Integer.SIZE * PackedKernels.HIGH_TAGS + (edge >> Tags.ANGLE_BITS), bits.length);
-    }
-    return bits;
-  }
-
-  private static void flip(int[] bits, int fromBit, int untilWord) {
-    for (int word = fromBit >> 5; word < untilWord; word++) {
-      bits[word] ^= word == fromBit >> 5 ? -1 << fromBit : -1;
-    }
+  TagSet passing() {
+    int[] combinationEdges = new int[codeEdges.length];
+    Arrays.setAll(combinationEdges, at -> codeEdges[at] >> Tags.ANGLE_BITS);
+    return new TagSet(angleEdges, combinationEdges);
   }
 
   /** The rows from each even edge up to the next one fail. */

@@ -77,7 +77,7 @@ class PackedKernelsTest {
   @Test
   void siftedScansAgree() {
     agree(kernels -> {
-      int bits = random.nextInt(Integer.SIZE);
+      int bits = random.nextInt(random.nextBoolean() ? Short.SIZE : Integer.SIZE);
       long[] scans = new long[4 * SCAN_WORDS];
       for (int at = 0; at < scans.length; at += SCAN_WORDS) {
         scans[at + NUMBERS] = values(bits);
@@ -86,13 +86,17 @@ class PackedKernelsTest {
         scans[at + UNTIL] = random.nextLong(scans[at + FROM], ROWS + 1);
         drawFilters(scans, at);
       }
-      int[] passing = random.ints(PackedKernels.PASSING_INTS).toArray();
-      passing[PackedKernels.LEAST_NUMBER] = (int) random.nextLong(1L << bits) / 2;
-      passing[PackedKernels.MORE_NUMBERS] = (int) random.nextLong(1L << bits);
+      var passing = new TagSet(edges(512), edges(random.nextBoolean() ? 4 : 128));
+      int least = (int) random.nextLong(1L << bits) / 2;
+      int most = (int) random.nextLong(least, 1L << bits);
       long[] totals = new long[TOTALS];
-      kernels.sift(scans, random.nextInt(2), 4, random.nextInt(3), passing, totals);
+      kernels.sift(scans, random.nextInt(2), 4, random.nextInt(4) % 3, passing, least, most, totals);
       return totals;
     });
+  }
+
+  private int[] edges(int numbers) {
+    return random.ints(random.nextInt(7), 0, numbers).sorted().distinct().toArray();
   }
 
   private void drawFilters(long[] scans, int at) {

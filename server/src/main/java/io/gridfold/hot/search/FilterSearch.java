@@ -63,7 +63,7 @@ final class FilterSearch {
     scratch.scans.begin(next, least, most);
     scratch.met.keepCrossed(slab.extremes, least, most);
     int crossed = scratch.met.crossed;
-    addWholeCells(slab, least, most, next.readsTags);
+    addWholeCells(slab, least, most, !next.tags.hasAll());
     scratch.crossed.add(slab, place, leaves);
     // The next intervals may be searched in the same cells.
     scratch.met.crossed = crossed;
