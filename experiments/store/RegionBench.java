@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
@@ -196,9 +197,11 @@ public final class RegionBench {
     for (int round = 0; round < 5; round++) {
       long nanos = 0;
       var order = Comparator.<Region>comparingInt(region -> HilbertCode.encode(15, region.bounds().middleLon() >> 17, region.bounds().middleLat() >> 17));
-      for (List<Region> group : outlines.stream().map(RegionBench::region).sorted(order).gather(Gatherers.windowFixed(groupSize)).toList()) {
-        Selection selection = Selection.ALL.in(group);
-        nanos += ask(selection.bounds(), 1, selection);
+      var wheres = new IdentityHashMap<Region, Where>();
+      outlines.forEach(outline -> wheres.put(region(outline), where(WORLD.hasTags() ? outline.direction() : null)));
+      for (List<Region> group : wheres.keySet().stream().sorted(order.thenComparing(region -> region.digest().low())).gather(Gatherers.windowFixed(groupSize)).toList()) {
+        Selection selection = Selection.ALL.in(group, group.stream().map(wheres::get).toList());
+        nanos += timed(selection.bounds(), 1, selection);
       }
       System.out.printf(" %d", nanos / 1_000_000);
       feed(periodMillis);

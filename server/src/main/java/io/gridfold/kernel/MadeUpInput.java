@@ -25,7 +25,8 @@ final class MadeUpInput {
   private final int[] parts = new int[ROOM];
   private final MemorySegment outside = Arena.global().allocate(ROOM);
   private final TagSet[] tagSets = {
- new TagSet(new int[] {0, 1}, new int[] {2}), new TagSet(new int[0], new int[] {1, 2, 3, 4, 5})};
+    new TagSet(new int[] {0, 1}, new int[] {2}), new TagSet(new int[0], new int[] {1, 2, 3, 4, 5})
+  };
   private int calls;
 
   /** Each size comes twice, once for each form. */

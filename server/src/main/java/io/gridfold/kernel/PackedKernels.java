@@ -57,10 +57,19 @@ public interface PackedKernels {
   void scan(long[] scans, int firstScan, int endScan, int filters, long[] totals);
 
   /**
-   * The same for the rows that also have a tag of a set and a number from one to another, with no filter, one or two.
-   * The numbers have up to 32 bits. Tags of no width are 0, but need an address that can be read.
+   * The same for the rows that also have a tag of a set and a number from one to another, with no
+   * filter, one or two. The numbers have up to 32 bits. Tags of no width are 0, but need an address
+   * that can be read.
    */
-  void sift(long[] scans, int firstScan, int endScan, int filters, TagSet passing, int least, int most, long[] totals);
+  void sift(
+      long[] scans,
+      int firstScan,
+      int endScan,
+      int filters,
+      TagSet passing,
+      int least,
+      int most,
+      long[] totals);
 
   /** The sum of a range of numbers of up to 32 bits. */
   long sum(long column, int from, int until);

@@ -17,7 +17,14 @@ final class ScalarPackedKernels implements PackedKernels {
 
   @Override
   public void sift(
-      long[] scans, int firstScan, int endScan, int filters, TagSet passing, int least, int most, long[] totals) {
+      long[] scans,
+      int firstScan,
+      int endScan,
+      int filters,
+      TagSet passing,
+      int least,
+      int most,
+      long[] totals) {
     put(totals, 0, 0, 0, 0, 0);
     for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
       for (long row = scans[at + FROM]; row < scans[at + UNTIL]; row++) {

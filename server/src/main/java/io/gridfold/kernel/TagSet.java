@@ -21,8 +21,8 @@ public final class TagSet {
   final int[] bits = new int[2 * LOW_INTS];
 
   /**
-   * For the low parts and then for whole tags, two ranges that fail: each one's first number and its
-   * size, with their signs flipped. Empty if more ranges fail.
+   * For the low parts and then for whole tags, two ranges that fail: each one's first number and
+   * its size, with their signs flipped. Empty if more ranges fail.
    */
   final short[] ranges;
 

@@ -290,7 +290,14 @@ final class VectorPackedKernels implements PackedKernels {
 
   @Override
   public void sift(
-      long[] scans, int firstScan, int endScan, int filters, TagSet passing, int least, int most, long[] totals) {
+      long[] scans,
+      int firstScan,
+      int endScan,
+      int filters,
+      TagSet passing,
+      int least,
+      int most,
+      long[] totals) {
     int width = Packed.widthOf(scans[SCAN_WORDS * firstScan + NUMBERS]);
     int widest = width;
     for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
@@ -307,7 +314,13 @@ final class VectorPackedKernels implements PackedKernels {
 
   /** It unpacks as {@link #unpack(long, int, short[])} does. */
   private static void siftShorts(
-      long[] scans, int firstScan, int endScan, short[] ranges, int least, int most, long[] totals) {
+      long[] scans,
+      int firstScan,
+      int endScan,
+      short[] ranges,
+      int least,
+      int most,
+      long[] totals) {
     int width = Packed.widthOf(scans[SCAN_WORDS * firstScan + NUMBERS]);
     ShortVector none = ShortVector.zero(SHORTS);
     ShortVector greatest = ShortVector.broadcast(SHORTS, Short.MAX_VALUE);
@@ -390,7 +403,14 @@ final class VectorPackedKernels implements PackedKernels {
 
   /** Each tag looks up its two bits with permutations, so any set of tags costs the same. */
   private static void siftInts(
-      long[] scans, int firstScan, int endScan, int filters, int[] bits, int leastNumber, int mostNumber, long[] totals) {
+      long[] scans,
+      int firstScan,
+      int endScan,
+      int filters,
+      int[] bits,
+      int leastNumber,
+      int mostNumber,
+      long[] totals) {
     int width = Packed.widthOf(scans[SCAN_WORDS * firstScan + NUMBERS]);
     IntVector none = IntVector.zero(INTS);
     IntVector most = IntVector.broadcast(INTS, Integer.MAX_VALUE);

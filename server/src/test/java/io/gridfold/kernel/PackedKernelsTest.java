@@ -90,7 +90,8 @@ class PackedKernelsTest {
       int least = (int) random.nextLong(1L << bits) / 2;
       int most = (int) random.nextLong(least, 1L << bits);
       long[] totals = new long[TOTALS];
-      kernels.sift(scans, random.nextInt(2), 4, random.nextInt(4) % 3, passing, least, most, totals);
+      kernels.sift(
+          scans, random.nextInt(2), 4, random.nextInt(4) % 3, passing, least, most, totals);
       return totals;
     });
   }
