@@ -76,6 +76,25 @@ class KeeperTest {
     scene.finish();
   }
 
+  @Test
+  void aNodeThatComesBackLoadsItsRecentSlabsBeforeAnyQuery() {
+    scene =
+        new Scene(
+            1,
+            Scene.oneTile()
+                .with("recentMillis", 3_600_000L)
+                .with("hotBytes", 16L << 20)
+                .with("cacheBytes", 64L << 20),
+            3);
+    scene.feed(scene.nodes().getFirst(), 8 * SECONDS);
+    assertEquals(0, scene.world.meters().count("gridfold_slab_loads_total"));
+
+    scene.nodes().getLast().host().crash();
+    scene.world.runFor(5 * SECONDS);
+    assertTrue(scene.world.meters().count("gridfold_slab_loads_total") > 0);
+    scene.finish();
+  }
+
   /** The nodes that a client is told to ask. */
   private List<String> advised(Dataset dataset) {
     var service = scene.nodes().getFirst().service().orElseThrow();

@@ -46,6 +46,9 @@ public final class Tiles {
   private static final Logger LOG = LoggerFactory.getLogger(Tiles.class);
   public static final long TICK_NANOS = 100 * Tuning.MILLIS;
 
+  /** How far back a series of the usual windows goes. */
+  private static final long USUAL_REACH_MILLIS = 20 * 60_000;
+
   private static final int COPIES = 3;
 
   final DiskReserve reserve;
@@ -322,6 +325,9 @@ public final class Tiles {
     }
     store.retain(replica.kept);
     rank(replica);
+    // Asking has those times loaded, so that the first queries need not search the files.
+    long fromMillis = context.env().wallClock().millis() - USUAL_REACH_MILLIS;
+    var _ = store.current().isPastItsIndex(Box.ALL.during(fromMillis, Box.FOREVER));
     if (context.cuts().lastTouch(replica.id()) > baseCut) {
       for (CutLog.Cut cut : context.cuts().after(baseCut)) {
         cut.chunks().stream()
