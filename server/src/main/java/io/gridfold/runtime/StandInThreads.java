@@ -19,6 +19,9 @@ import java.util.concurrent.locks.LockSupport;
  * together. A failure among them does not stop the process. Any thread may call.
  */
 public final class StandInThreads extends ThreadGroup implements AutoCloseable {
+  /** They are many, and must leave the cores to a real node that is catching up. */
+  private static final int NICE = SharePolicy.LAST_NICE + SharePolicy.NICE;
+
   private static final Duration LONGEST_END = Duration.ofSeconds(3);
 
   private final Queue<EventExecutorGroup> loops = new ConcurrentLinkedQueue<>();
@@ -57,7 +60,7 @@ public final class StandInThreads extends ThreadGroup implements AutoCloseable {
     Runnable work =
         () -> {
           try {
-            Nice.set(SharePolicy.LAST_NICE);
+            Nice.set(NICE);
             task.call();
           } catch (Exception e) {
             failure.completeExceptionally(e);

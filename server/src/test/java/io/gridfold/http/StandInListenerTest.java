@@ -41,7 +41,7 @@ class StandInListenerTest {
         strangers.add(new Socket(settings.host(), server.port()));
         // The loop looks at its listener before it runs a delayed task.
         int open = loop.schedule(server::openConnections, 1, MILLISECONDS).get();
-        assertTrue(open < 40, open + " sockets are open");
+        assertTrue(open < 56, open + " sockets are open");
       }
     } finally {
       for (Socket stranger : strangers) {

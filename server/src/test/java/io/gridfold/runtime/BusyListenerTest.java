@@ -60,7 +60,7 @@ class BusyListenerTest {
   void itStopsAtItsLimitOnSockets() throws IOException {
     var settings = TestNode.settings(events, Tokens.NONE, 1 << 20);
     try (var server = HttpServer.startForStandIn(settings, new MemoryService())) {
-      assertEquals(100 - 32, leftInTheKernel(server.port(), 100));
+      assertEquals(100 - 48, leftInTheKernel(server.port(), 100));
     }
   }
 

@@ -11,6 +11,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.channels.SocketChannel;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class MadeUpClient implements AutoCloseable {
   private static final String LENGTH = "content-length: ";
   private static final int STATUS_AT = "HTTP/1.1 ".length();
+
+  /** What different kinds of client add. */
+  private static final List<String> EXTRAS =
+      List.of("", "", "User-Agent: made-up\r\nAccept: */*\r\n", "Gridfold-Homes: 1\r\n");
 
   private final Socket socket;
   private final BufferedReader replies;
@@ -34,9 +40,9 @@ final class MadeUpClient implements AutoCloseable {
     socket = tls == null ? plain : tls.createSocket(plain, StandIn.HOST, port, true);
     replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
     headers =
-        " HTTP/1.1\r\nhost: %s:%d\r\n%s"
-            .formatted(
-                StandIn.HOST, port, tls == null ? "" : "authorization: Bearer " + token + "\r\n");
+        (" HTTP/1.1\r\nhost: " + StandIn.HOST + ":" + port + "\r\n")
+            + (tls == null ? "" : "authorization: Bearer " + token + "\r\n")
+            + EXTRAS.get(ThreadLocalRandom.current().nextInt(EXTRAS.size()));
   }
 
   /** Reads the whole reply, and gives its status. */

@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Founds a {@link StandIn}, and keeps it busy until its threads end. Any thread may call. */
 final class MadeUpLoad {
-  private static final int WRITERS = 8;
-  private static final int READERS = 16;
+  /** Many share a cut or a round, so each request costs half as much as with a few. */
+  private static final int WRITERS = 24;
+
+  private static final int READERS = 64;
 
   /** After so many writes the readings' clock has reached the present. */
   private static final int HISTORY_WRITES = 600;

@@ -8,7 +8,7 @@ import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Draws requests for a {@link MadeUpLoad}: the traffic of one city, as varied as real traffic. The
+ * Draws requests for a {@link MadeUpLoad}: the traffic of two cities, as varied as real traffic. The
  * readings' clock runs fast and reaches the present at the end, so that the index comes to span
  * minutes. One thread uses it.
  */
@@ -17,7 +17,7 @@ final class MadeUpRequests {
   private static final long SPAN_MILLIS = 120_000;
   private static final int CARS = 20_000;
 
-  /** In 1e-7 degree. The city lies within one whole degree of each axis. */
+  /** In 1e-7 degree. A city lies within one whole degree of each axis. */
   private static final int CENTRE = 5_000_000;
 
   private static final int SPREAD = 600_000;
@@ -40,13 +40,14 @@ final class MadeUpRequests {
     this.progress = progress;
   }
 
-  /** Mostly CSV of a thousand rows. Some are small, NDJSON, or sent twice. */
+  /** Most are small, since code is compiled by the count of its calls. Some are sent twice. */
   Request write() {
     if (last != null && random.nextInt(100) == 0) {
       return last;
     }
     boolean json = random.nextInt(40) == 0;
-    int rows = json || random.nextInt(5) > 0 ? 1 + random.nextInt(100) : 1_000;
+    int size = json ? 0 : random.nextInt(400);
+    int rows = size < 384 ? 1 + random.nextInt(40) : size < 399 ? 1_000 : 5_000;
     var body = new StringBuilder(rows * 80).append(json ? "" : "sensor,time,lat,lon,value\n");
     String time = "";
     for (int row = 0; row < rows; row++) {
@@ -56,7 +57,7 @@ final class MadeUpRequests {
       body.append(1_000_000 + random.nextInt(CARS)).append(json ? "\",\"time\":\"" : ",");
       body.append(random.nextInt(100) == 0 ? time(random.nextInt(60_000)) : time);
       degrees(body.append(json ? "\",\"lat\":" : ","), 52, parked ? CENTRE : place(random));
-      degrees(body.append(json ? ",\"lon\":" : ","), 13, parked ? CENTRE : place(random));
+      degrees(body.append(json ? ",\"lon\":" : ","), city(random), parked ? CENTRE : place(random));
       body.append(json ? ",\"value\":" : ",").append(parked ? 0 : random.nextInt(130));
       body.append('.').append(random.nextInt(10)).append(json ? "}\n" : "\n");
     }
@@ -157,10 +158,11 @@ final class MadeUpRequests {
     int half = 15_000 << draw.nextInt(1 + draw.nextInt(sizes));
     int lat = place(draw);
     int lon = place(draw);
+    int city = city(draw);
     var box = new StringBuilder();
-    degrees(box, 13, lon - half).append(',');
+    degrees(box, city, lon - half).append(',');
     degrees(box, 52, lat - half).append(',');
-    degrees(box, 13, lon + half).append(',');
+    degrees(box, city, lon + half).append(',');
     return degrees(box, 52, lat + half).toString();
   }
 
@@ -171,6 +173,11 @@ final class MadeUpRequests {
   private String time(int lateMillis) {
     return Instant.ofEpochMilli(System.currentTimeMillis() - behindMillis() - lateMillis)
         .toString();
+  }
+
+  /** Its whole degrees of longitude. */
+  private static int city(SplittableRandom draw) {
+    return draw.nextInt(4) == 0 ? 7 : 13;
   }
 
   private static int place(SplittableRandom draw) {

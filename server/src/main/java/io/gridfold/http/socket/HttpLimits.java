@@ -113,7 +113,7 @@ public record HttpLimits(
 
   /** A stand-in's sockets come out of the node's own half of the files. */
   public HttpLimits forStandIn() {
-    int few = 32;
+    int few = 48;
     return new HttpLimits(few, few / 2, timeout, replyTimeout, idle, few, Duration.ZERO);
   }
 

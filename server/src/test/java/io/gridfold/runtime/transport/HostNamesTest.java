@@ -35,6 +35,16 @@ class HostNamesTest {
   }
 
   @Test
+  void aNumberIsNotLookedUpAgain() {
+    var waiting = new ArrayDeque<Runnable>();
+    var names = new HostNames(_ -> FIRST, waiting::add);
+    names.prepare("127.0.0.5:7400");
+    waiting.remove().run();
+    assertEquals(FIRST, names.resolve("127.0.0.5:7400").join());
+    assertEquals(0, waiting.size());
+  }
+
+  @Test
   void aSilentNameServiceIsAskedOnceAndNotWaitedFor() {
     var waiting = new ArrayDeque<Runnable>();
     var names = new HostNames(this::lookUp, waiting::add);
