@@ -184,14 +184,6 @@ public final class Node {
   }
 
   /**
-   * Has the node serve only after a {@link io.gridfold.tile.read.Rehearsal}. Call it before the
-   * start. The task runs on the main loop if the node passes.
-   */
-  public void rehearse(Runnable onPassed) {
-    service.afterRehearsal = onPassed;
-  }
-
-  /**
    * Has the node found no cluster until a second after its start. By then any running nodes of an
    * earlier cluster have dialled it again, so it can ask them. Call it before the start.
    */

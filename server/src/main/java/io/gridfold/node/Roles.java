@@ -5,7 +5,6 @@ import io.gridfold.api.Export;
 import io.gridfold.control.FirstCheck;
 import io.gridfold.control.Heart;
 import io.gridfold.control.health.HeartbeatPoll;
-import io.gridfold.env.NodeId;
 import io.gridfold.intake.gateway.TrafficSampler;
 import io.gridfold.intake.gateway.WriteGateway;
 import io.gridfold.intake.log.DiskReserve;
@@ -17,7 +16,6 @@ import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.ClusterClock;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Relays;
-import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.merge.MergeWorker;
 import io.gridfold.merge.Shuffle;
 import io.gridfold.merge.SliceServer;
@@ -29,10 +27,7 @@ import io.gridfold.reading.Scan;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.store.Stores;
 import io.gridfold.tile.TileFolders;
-import io.gridfold.tile.TileMessage;
-import io.gridfold.tile.read.Aggregator;
 import io.gridfold.tile.read.ReadServer;
-import io.gridfold.tile.read.Rehearsal;
 import io.gridfold.tile.read.Scans;
 import io.gridfold.tile.replica.CopyServer;
 import io.gridfold.tile.replica.ProgressReports;
@@ -66,13 +61,9 @@ final class Roles {
   final ExportGateway exports;
   final ProgressReports progress;
   final CopyServer copies;
-  final Rehearsal rehearsal;
 
-  /** Whether the node has told its clients that it is ready. */
-  private boolean ready;
-
-  private long firstReadyAtCut = Long.MAX_VALUE;
-  private final Context context;
+  /** Whether the node has ever told its clients that it is ready. */
+  private boolean wasReady;
 
   private final DiskReserve reserve;
 
@@ -84,7 +75,6 @@ final class Roles {
       BooleanSupplier ledgerCaughtUp,
       BooleanSupplier raftIsBusy,
       BooleanSupplier stamped) {
-    this.context = context;
     var sampler = new TrafficSampler(context);
     var memory = new WriteMemory(context.tuning());
     reserve = new DiskReserve(context, stamped);
@@ -103,10 +93,9 @@ final class Roles {
         new Tiles(
             context, stores, worker, memory, reserve, this::export, new HeartbeatPoll(context));
     reads = new ReadServer(context, tiles);
-    progress = new ProgressReports(context, tiles, () -> firstReadyAtCut != Long.MAX_VALUE);
+    progress = new ProgressReports(context, tiles, () -> wasReady);
     writes = new WriteGateway(context, commands, sampler, memory, clock::earliest);
     copies = new CopyServer(context, tiles);
-    rehearsal = new Rehearsal(context, tiles, reads.aggregator());
     queries = new QueryGateway(context, tiles, reads.aggregator());
     aggregates = new ShortPath(context, reads, queries);
     scans = new Scans(context, tiles);
@@ -129,20 +118,7 @@ final class Roles {
   }
 
   void setReady(boolean isReady) {
-    ready = isReady;
-    if (ready) {
-      firstReadyAtCut = Math.min(firstReadyAtCut, context.view().cut());
-    }
-  }
-
-  /** Nodes that start together are equally cold, so none rehearses for another. */
-  void onAskSearches(NodeId from, TileMessage.AskSearches ask) {
-    Aggregator aggregator = reads.aggregator();
-    boolean established =
-        context.map().node(from) instanceof NodeInfo asker && firstReadyAtCut < asker.incarnation();
-    aggregator
-        .samples()
-        .onAsk(from, ask, ready && established && !aggregator.gate().isOverloaded());
+    wasReady |= isReady;
   }
 
   private CompletableFuture<Export> export(String dataset, List<Box> boxes) {

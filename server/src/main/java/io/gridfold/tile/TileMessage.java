@@ -158,17 +158,6 @@ public sealed interface TileMessage extends Message {
    */
   record Verify(List<Integer> tiles) implements TileMessage {}
 
-  /**
-   * Asks which searches a peer does in the next moments, in the tiles that the sender holds too.
-   */
-  record AskSearches(long call) implements TileMessage {}
-
-  /** One search of one tile. */
-  record Search(Share share, List<Buckets> parts) {}
-
-  /** The searches that began within {@code spanNanos}. */
-  record Searches(long call, List<Search> searches, long spanNanos) implements TileMessage, Reply {}
-
   /** Asks a replica for its newest checkpoint. */
   record AskCopy(long call, int tile) implements TileMessage {}
 

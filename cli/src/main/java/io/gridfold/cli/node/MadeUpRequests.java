@@ -8,8 +8,8 @@ import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Draws requests for a {@link MadeUpLoad}: the traffic of two cities, as varied as real traffic. The
- * readings' clock runs fast and reaches the present at the end, so that the index comes to span
+ * Draws requests for a {@link MadeUpLoad}: the traffic of two cities, as varied as real traffic.
+ * The readings' clock runs fast and reaches the present at the end, so that the index comes to span
  * minutes. One thread uses it.
  */
 final class MadeUpRequests {

@@ -36,7 +36,8 @@ final class HostNames {
 
   CompletableFuture<InetSocketAddress> resolve(String address) {
     InetSocketAddress known = last.get(address);
-    if (known != null && known.getAddress().getHostAddress().equals(HostPort.parse(address).host())) {
+    if (known != null
+        && known.getAddress().getHostAddress().equals(HostPort.parse(address).host())) {
       return CompletableFuture.completedFuture(known);
     }
     CompletableFuture<InetSocketAddress> answer =

@@ -56,7 +56,6 @@ public final class Aggregator {
   private final Pacer sweeper;
   private final RegionRoom regions;
   private final TallyMemory tallies;
-  private final SearchSamples samples;
   private final LongConsumer timer;
   private final LongConsumer turnedAwayCounter;
 
@@ -75,7 +74,6 @@ public final class Aggregator {
     sweeper = new Pacer(context.loop(), () -> SWEEP_NANOS, this::sweep);
     regions = new RegionRoom(memoryBytes);
     tallies = new TallyMemory(memoryBytes, cores);
-    samples = new SearchSamples(context);
     timer =
         context.timer(
             "gridfold_tile_query_seconds", "Time to compute one tile's share of a query.");
@@ -102,10 +100,6 @@ public final class Aggregator {
     return isLarge
         ? large.waitNanos() + turnedLarge.waitNanos()
         : Math.max(gate.waitNanos(), gate.isOverloaded() ? QueryGate.TARGET_NANOS : 0);
-  }
-
-  public SearchSamples samples() {
-    return samples;
   }
 
   public void onTurnedAway() {
@@ -164,7 +158,6 @@ public final class Aggregator {
     long startedAtNanos = context.nowNanos();
     long cpuNanos = context.loop().cpuNanos();
     Buckets buckets = parts.get(pinned.share().part());
-    samples.note(pinned.share(), parts);
     long[] packed;
     try (var room = tallies.new Loan(read)) {
       packed = version.packed(pinned.share().clip(), buckets, room);

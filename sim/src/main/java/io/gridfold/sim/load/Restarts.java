@@ -22,6 +22,7 @@ final class Restarts {
   static void powerLoss(Site site, Goals goals, boolean triggered) {
     site.startUsualLoad(HISTORY_SECONDS);
     site.startAsRealProcesses(triggered);
+    site.warmUpAtStarts();
     site.begin("down");
     site.nodes().forEach(node -> node.host().losePower());
     // Open requests fail at once, and clients do not wait for the nodes to be ready.
@@ -40,6 +41,7 @@ final class Restarts {
     site.startUsualLoad(HISTORY_SECONDS);
     if (triggered) {
       site.startAsRealProcesses(true);
+      site.warmUpAtStarts();
     }
     Member node = site.leader();
     Phase away = site.begin("away");

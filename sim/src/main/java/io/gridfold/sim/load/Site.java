@@ -15,7 +15,6 @@ import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Hardware;
-import io.gridfold.sim.world.NodeThreads;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,14 +79,16 @@ final class Site implements AutoCloseable {
    */
   void startAsRealProcesses(boolean cold) {
     hardware.setColdStarts(cold);
-    if (!size.hardware().small()) {
-      nodes().forEach(member -> member.prepareWith(node -> warmUp(member, node)));
-    }
+  }
+
+  /** From now on a process is ready only once its code is compiled, as a large node is. */
+  void warmUpAtStarts() {
+    nodes().forEach(member -> member.prepareWith(node -> warmUp(member, node)));
   }
 
   private void warmUp(Member member, Node node) {
-    NodeThreads threads = hardware.threadsOf(member.host()).orElseThrow();
-    node.rehearse(threads::putCompilerLast);
+    node.beginWarmUp();
+    hardware.threadsOf(member.host()).orElseThrow().warmUp(node::endWarmUp);
   }
 
   Cars feed(int rowsPerSecond, int secondsBehind) {

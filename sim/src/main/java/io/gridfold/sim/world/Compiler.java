@@ -43,7 +43,7 @@ final class Compiler {
   private final double partNanos;
   private final double lastFactor;
   private boolean busy;
-  int nice;
+  private Runnable onIdle = () -> {};
 
   Compiler(NodeThreads threads, Cost.Launch launch) {
     this.threads = threads;
@@ -71,17 +71,28 @@ final class Compiler {
     return (long) nanos;
   }
 
+  /** The task may run more than once. */
+  void compileAll(Runnable then) {
+    onIdle = then;
+    parts.values().forEach(part -> part.wantedNanos = partNanos);
+    if (!busy) {
+      compileNext();
+    }
+  }
+
   private void compileNext() {
     Part part = Collections.max(parts.values(), Comparator.comparingDouble(Part::queuedNanos));
     busy = part.queuedNanos() >= STEP_NANOS;
     if (busy) {
       threads.compute(
-          nice,
+          0,
           STEP_NANOS,
           () -> {
             part.compile(STEP_NANOS);
             compileNext();
           });
+    } else {
+      onIdle.run();
     }
   }
 }

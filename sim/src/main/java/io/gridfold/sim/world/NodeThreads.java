@@ -76,8 +76,9 @@ public final class NodeThreads {
     loop.execute(() -> read.accept(loop));
   }
 
-  public void putCompilerLast() {
-    compiler.nice = SharePolicy.LAST_NICE;
+  /** Has all code compiled, and then runs the task. The stand-in itself takes only idle cores. */
+  public void warmUp(Runnable then) {
+    compiler.compileAll(then);
   }
 
   /** Charges the running task. Code that the simulation calls from no thread is free. */
