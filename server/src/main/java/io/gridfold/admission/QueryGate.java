@@ -254,7 +254,7 @@ public final class QueryGate {
       int dropped = 0;
       while (dataset.searches.peek() instanceof Waiting oldest
           && (now - oldest.search.deadlineNanos() > 0
-              || (token.overload.isOn() && now - oldest.sinceNanos > 3 * TARGET_NANOS))) {
+              || (token.overload.isOn() && now - oldest.sinceNanos > 2 * TARGET_NANOS))) {
         late.add(dataset.searches.remove().search);
         token.overload.onRefused(now);
         dropped++;
