@@ -108,6 +108,9 @@ record Layout(LocalOptions options, Path dir, int nodes, Identity identity) {
     }
     if (options.warmUp != null) {
       command.addAll(List.of("--warm-up", options.warmUp));
+    } else if (options.cores.isEmpty() && Runtime.getRuntime().availableProcessors() < 2 * nodes) {
+      // They would take every core for the whole time, and still not be warm.
+      command.addAll(List.of("--warm-up", "off"));
     }
     if (options.baseMap != null) {
       command.addAll(List.of("--base-map", options.baseMap));

@@ -25,8 +25,8 @@ final class MadeUpLoad {
   /** After so many writes the readings' clock has reached the present. */
   private static final int HISTORY_WRITES = 600;
 
-  /** It bounds the files at about 5 MB a second. */
-  private static final Duration WRITE_PAUSE = Duration.ofMillis(5);
+  /** It bounds the feed at 35,000 rows a second, and with that the heap at about 100 MiB. */
+  private static final Duration WRITE_PAUSE = Duration.ofMillis(20);
 
   /** Clients that come all at once need the code for new connections too. */
   private static final int REQUESTS_A_CONNECTION = 20;

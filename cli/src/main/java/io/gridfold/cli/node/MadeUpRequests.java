@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class MadeUpRequests {
   private static final String PATH = "/v1/datasets/made-up";
   private static final long SPAN_MILLIS = 120_000;
-  private static final int CARS = 20_000;
+  private static final int CARS = 10_000;
 
   /** In 1e-7 degree. A city lies within one whole degree of each axis. */
   private static final int CENTRE = 5_000_000;
@@ -46,8 +46,8 @@ final class MadeUpRequests {
       return last;
     }
     boolean json = random.nextInt(40) == 0;
-    int size = json ? 0 : random.nextInt(400);
-    int rows = size < 384 ? 1 + random.nextInt(40) : size < 399 ? 1_000 : 5_000;
+    int size = json ? 0 : random.nextInt(1_000);
+    int rows = size < 985 ? 1 + random.nextInt(20) : size < 999 ? 1_000 : 5_000;
     var body = new StringBuilder(rows * 80).append(json ? "" : "sensor,time,lat,lon,value\n");
     String time = "";
     for (int row = 0; row < rows; row++) {

@@ -1,5 +1,7 @@
 package io.gridfold.cli.node;
 
+import static java.util.Map.entry;
+
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.http.HttpServer;
@@ -46,22 +48,27 @@ final class StandIn {
   /** The least with which a node acts as a large one. The made-up feed takes little of it. */
   private static final long MEMORY_BYTES = 260 << 20;
 
-  private static final long HOT_BYTES = 32 << 20;
+  /** It is soon full, so that files are searched too. */
+  private static final long HOT_BYTES = 4 << 20;
+
   private static final long QUEUE_BYTES = 8 << 20;
 
   /** The time-outs are long, since the real node may take every core. */
   private static final Map<String, String> THRESHOLDS =
-      Map.of(
-          "election", "1s",
-          "down", "1m",
-          "behind", "1s",
-          "checkpoint", "3s",
-          "retile", "2s",
-          "snapshot-every", "500",
-          "tile-rows-per-second", "12000",
-          "log-file-bytes", "2m",
-          "bin-rows", "8192",
-          "tail-rows", "16384");
+      Map.ofEntries(
+          entry("election", "1s"),
+          entry("down", "1m"),
+          entry("behind", "1s"),
+          entry("checkpoint", "3s"),
+          entry("retile", "2s"),
+          entry("snapshot-every", "500"),
+          entry("tile-rows-per-second", "5000"),
+          entry("log-file-bytes", "2m"),
+          entry("bin-rows", "4096"),
+          entry("tail-rows", "4096"),
+          entry("slab-rows", "16384"),
+          entry("segment-rows", "32768"),
+          entry("cache-bytes", "8m"));
 
   /** The real node's, so that a stand-in lets in no stranger either. */
   record Security(SslContext clients, PeerTls peers) {}
