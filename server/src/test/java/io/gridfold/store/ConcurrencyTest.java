@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -33,11 +34,15 @@ class ConcurrencyTest {
     }
     List<Reading> inOrder = List.copyOf(distinct);
     var failures = new ConcurrentLinkedQueue<Throwable>();
+    var unfinished = new Phaser(1);
     try (var pool = Executors.newCachedThreadPool()) {
       Executor background =
           task -> {
+            unfinished.register();
             var _ =
-                CompletableFuture.runAsync(task, pool).whenComplete((_, e) -> note(e, failures));
+                CompletableFuture.runAsync(task, pool)
+                    .whenComplete((_, e) -> note(e, failures))
+                    .whenComplete((_, _) -> unfinished.arriveAndDeregister());
           };
       var settings = new StoreSettings(8, 16, 3, 256, 1024, 1000, 1 << 16, 1 << 24);
       var stores = new NodeStores(new MemoryDisk(), background, new Counters(), settings);
@@ -73,6 +78,8 @@ class ConcurrencyTest {
       }
       BruteForce.verify(store.current(), inOrder, Box.ALL, new Random(2));
       store.close().get();
+      // A job may queue itself once more after the store has closed.
+      unfinished.arriveAndAwaitAdvance();
     }
     assertEquals(List.of(), List.copyOf(failures));
   }
