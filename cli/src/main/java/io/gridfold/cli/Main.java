@@ -7,6 +7,7 @@ import io.gridfold.cli.admin.AcceptLossCommand;
 import io.gridfold.cli.admin.BootstrapCommand;
 import io.gridfold.cli.admin.DeleteCommand;
 import io.gridfold.cli.admin.DrainCommand;
+import io.gridfold.cli.admin.EraseCommand;
 import io.gridfold.cli.admin.MeasurementsCommand;
 import io.gridfold.cli.admin.RetentionCommand;
 import io.gridfold.cli.admin.StatusCommand;
@@ -61,6 +62,7 @@ public final class Main {
     commands.put("retention", () -> new RetentionCommand());
     commands.put("measurements", () -> new MeasurementsCommand());
     commands.put("delete", () -> new DeleteCommand());
+    commands.put("erase", () -> new EraseCommand());
     commands.put("feed", () -> new FeedCommand());
     commands.put("bench", () -> new BenchCommand());
     commands.put("chaos", () -> new ChaosCommand());

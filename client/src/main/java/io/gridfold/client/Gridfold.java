@@ -122,6 +122,38 @@ public final class Gridfold {
     return Objects.requireNonNull(caller.read(Request.get(path, true)).download());
   }
 
+  /**
+   * Begins to erase the readings that a query's times, box and values choose, for good. Later
+   * writes of them are not stored. After a transient failure, call it again.
+   *
+   * @param sensors theirs, or empty for those of <b>all</b> sensors
+   */
+  public ErasureState erase(String id, Query readings, List<String> sensors) {
+    return prepareErasure(id, readings, sensors).get();
+  }
+
+  /** The same call, to be sent once somebody has confirmed it; see {@link #prepare}. */
+  public Supplier<ErasureState> prepareErasure(String id, Query readings, List<String> sensors) {
+    Supplier<JsonNode> call =
+        prepare("PUT", readings.erasurePath(id), Json.erasure(readings, sensors));
+    return () -> ErasureState.of(call.get());
+  }
+
+  public ErasureState erasure(String dataset, String id) {
+    return ErasureState.of(request("GET", Query.of(dataset).erasurePath(id), null));
+  }
+
+  /** The oldest first. */
+  public List<ErasureState> erasures(String dataset) {
+    JsonNode reply = request("GET", Query.of(dataset).path("erasures"), null);
+    return reply.path("erasures").valueStream().map(ErasureState::of).toList();
+  }
+
+  /** Lets writes store the readings of an erasure that is done, such as their corrections. */
+  public ErasureState liftErasure(String dataset, String id) {
+    return ErasureState.of(request("DELETE", Query.of(dataset).erasurePath(id), null));
+  }
+
   /** The datasets, area and rate that this client is held to. It needs the right to read. */
   public TokenInfo token() {
     return get("/v1/token", TokenInfo.class);
@@ -152,7 +184,9 @@ public final class Gridfold {
     }
     byte[] body = Objects.requireNonNullElse(jsonBody, "").getBytes(StandardCharsets.UTF_8);
     var request = new Request(method, path, jsonBody == null ? "" : JSON, body, false);
-    var changes = caller.changesMeantNow(method.equals("DELETE") || path.endsWith("/retention"));
+    var changes =
+        caller.changesMeantNow(
+            method.equals("DELETE") || request.mayDropReadings() || path.endsWith("/retention"));
     return () -> Json.read(changes.apply(request).bytes(), JsonNode.class);
   }
 

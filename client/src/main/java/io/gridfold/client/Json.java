@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamWriteFeature;
@@ -63,7 +64,16 @@ final class Json {
         attempts.othersMayCount() ? 0 : share.path("earliest_cut").asLong(cut),
         attempts.sent(),
         tree.path("passed_over").asLong(0),
-        share.path("missing").asLong(0));
+        share.path("missing").asLong(0),
+        share.path("erased").asLong(0));
+  }
+
+  static String erasure(Query readings, List<String> sensors) {
+    var members = new TreeMap<String, Object>(readings.parameters());
+    if (!sensors.isEmpty()) {
+      members.put("sensors", sensors);
+    }
+    return MAPPER.writeValueAsString(members);
   }
 
   static String errorMessage(int status, byte[] reply) {

@@ -127,6 +127,10 @@ public record Query(String dataset, Map<String, String> parameters) {
             .collect(Collectors.joining("&", path + "?", ""));
   }
 
+  String erasurePath(String id) {
+    return datasetPath() + "/erasures/" + encode(id);
+  }
+
   private static String encode(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20").replace("%2C", ",");
   }

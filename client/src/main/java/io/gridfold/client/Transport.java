@@ -53,7 +53,7 @@ record Transport(
     boolean mayDropReadings() {
       return (method + " " + path)
           .matches(
-              "(DELETE /v1/datasets/[^/?]+|PUT /v1/datasets/[^/?]+/retention|POST /v1/loss/accept)(\\?.*)?");
+              "(DELETE /v1/datasets/[^/?]+|PUT /v1/datasets/[^/?]+/(retention|erasures/[^/?]+)|POST /v1/loss/accept)(\\?.*)?");
     }
 
     boolean isExport() {

@@ -16,6 +16,7 @@ import java.util.List;
  * @param passedOver the lines of CSV that were taken for titles or comments, or that {@code skip=}
  *     covers
  * @param missing the rows that had no value for this dataset, under {@code missing=skip}
+ * @param erased the rows that are not stored because they match an erasure
  */
 public record WriteResult(
     long accepted,
@@ -26,7 +27,22 @@ public record WriteResult(
     long earliestCut,
     int attempts,
     long passedOver,
-    long missing) {
+    long missing,
+    long erased) {
+  /** One with no erased rows. */
+  public WriteResult(
+      long accepted,
+      long cut,
+      long rejected,
+      List<BadRow> errors,
+      long expired,
+      long earliestCut,
+      int attempts,
+      long passedOver,
+      long missing) {
+    this(accepted, cut, rejected, errors, expired, earliestCut, attempts, passedOver, missing, 0);
+  }
+
   /** A row's line, or its number in a JSON array, from 1, and what is wrong with it. */
   public record BadRow(long line, String message) {}
 }

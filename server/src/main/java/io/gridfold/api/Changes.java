@@ -1,5 +1,6 @@
 package io.gridfold.api;
 
+import io.gridfold.reading.ErasureRule;
 import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
@@ -66,6 +67,12 @@ public interface Changes {
 
   /** Deletes a dataset, and gives the cut that did it. */
   CompletableFuture<Long> delete(String dataset);
+
+  /** Makes an erasure unless it is there, and gives a cut that shows it. It needs an admin cut. */
+  CompletableFuture<Long> erase(String dataset, String erasure, ErasureRule rule);
+
+  /** Lifts an erasure that is done, and gives a cut that shows it. */
+  CompletableFuture<Long> lift(String dataset, String erasure);
 
   /** Starts to empty a node. Its health in the status is "drained" once it may be stopped. */
   CompletableFuture<Long> drain(String node);

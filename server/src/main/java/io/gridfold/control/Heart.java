@@ -14,6 +14,7 @@ import io.gridfold.intake.stream.IntakeReplica;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Relays;
 import io.gridfold.ledger.map.FeatureLevel;
+import io.gridfold.tile.replica.Eraser;
 import io.gridfold.tile.replica.Holdings;
 import io.gridfold.tile.replica.Loads;
 import io.gridfold.tile.replica.Tiles;
@@ -32,6 +33,7 @@ public final class Heart {
   private final Context context;
   private final Relays relays;
   private final Tiles tiles;
+  private final Eraser eraser;
   private final IntakeReplica intake;
   private final TrafficSampler sampler;
   private final BooleanSupplier ledgerCaughtUp;
@@ -56,6 +58,7 @@ public final class Heart {
       Context context,
       Relays relays,
       Tiles tiles,
+      Eraser eraser,
       IntakeReplica intake,
       TrafficSampler sampler,
       DiskReserve reserve,
@@ -64,6 +67,7 @@ public final class Heart {
     this.context = context;
     this.relays = relays;
     this.tiles = tiles;
+    this.eraser = eraser;
     this.intake = intake;
     this.sampler = sampler;
     this.ledgerCaughtUp = ledgerCaughtUp;
@@ -184,7 +188,8 @@ public final class Heart {
         samples,
         FeatureLevel.NEWEST,
         warnings(),
-        tokensDigest);
+        tokensDigest,
+        eraser.finished());
   }
 
   private void passOn() {

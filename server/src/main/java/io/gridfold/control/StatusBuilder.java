@@ -10,6 +10,7 @@ import io.gridfold.control.health.Heartbeat;
 import io.gridfold.control.health.LastHeartbeats;
 import io.gridfold.control.placement.Placement;
 import io.gridfold.control.policy.Drains;
+import io.gridfold.control.policy.Erasing;
 import io.gridfold.control.policy.Membership;
 import io.gridfold.control.policy.Retention;
 import io.gridfold.control.policy.Upgrade;
@@ -257,6 +258,7 @@ final class StatusBuilder {
     warnings.addAll(TokenLists.warnings(map, heartbeats));
     warnings.addAll(Retention.warnings(map, heartbeats));
     warnings.addAll(Clocks.warnings(map, heartbeats));
+    warnings.addAll(new Erasing(context, heartbeats).warnings());
     return warnings;
   }
 

@@ -319,10 +319,23 @@ record AdminEndpoints(Service service) {
 
   private void replyCut(
       Exchange exchange, String deed, CompletableFuture<Long> change, String curlArguments) {
-    endWith(exchange, change);
-    exchange.await(
-        logged(exchange, deed, "at cut ", showingHow(change, curlArguments)),
+    await(
+        exchange,
+        deed,
+        change,
+        curlArguments,
         cut -> exchange.replyJson(Json.object(out -> out.writeNumberProperty("cut", cut))));
+  }
+
+  /** Logs a change, and goes on with its cut. */
+  void await(
+      Exchange exchange,
+      String deed,
+      CompletableFuture<Long> change,
+      String curlArguments,
+      Consumer<Long> then) {
+    endWith(exchange, change);
+    exchange.await(logged(exchange, deed, "at cut ", showingHow(change, curlArguments)), then);
   }
 
   /** After a refusal its client may send a later command, so this one must not be sent again. */

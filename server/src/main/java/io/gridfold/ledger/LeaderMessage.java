@@ -9,6 +9,7 @@ import io.gridfold.ledger.map.Dataset;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.ErasureRule;
 import io.gridfold.reading.Tags;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -74,12 +75,30 @@ public sealed interface LeaderMessage extends Message {
    *
    * @param name of the dataset or the node, or the id of the loss
    * @param tags for a declaration, the text of the tags or the measurements; for a creation, that
-   *     of the measurements, or nothing; for a restore, its step
+   *     of the measurements, or nothing; for a restore, its step; for an erasure or its lifting,
+   *     its name
    * @param places for a creation, where some of the first rows lie
+   * @param rule an erasure's
    */
   record AdminCommand(
-      Kind kind, String name, long retentionMillis, String tags, List<Place> places, long seenCut)
+      Kind kind,
+      String name,
+      long retentionMillis,
+      String tags,
+      List<Place> places,
+      long seenCut,
+      @Nullable ErasureRule rule)
       implements LeaderMessage {
+    public AdminCommand(
+        Kind kind,
+        String name,
+        long retentionMillis,
+        String tags,
+        List<Place> places,
+        long seenCut) {
+      this(kind, name, retentionMillis, tags, places, seenCut, null);
+    }
+
     public AdminCommand(
         Kind kind, String name, long retentionMillis, List<Place> places, long seenCut) {
       this(kind, name, retentionMillis, "", places, seenCut);
@@ -100,6 +119,8 @@ public sealed interface LeaderMessage extends Message {
       DECLARE_MEASUREMENTS,
       BEGIN_RESTORE,
       REPORT_RESTORE,
+      ERASE,
+      LIFT,
       /** Changes nothing, and so only voids the commands that are still on their way. */
       VOID
     }
@@ -109,7 +130,7 @@ public sealed interface LeaderMessage extends Message {
     }
 
     AdminCommand after(long cut) {
-      return new AdminCommand(kind, name, retentionMillis, tags, places, cut);
+      return new AdminCommand(kind, name, retentionMillis, tags, places, cut, rule);
     }
 
     /** A dataset's tags after this declaration. See {@link Tags#grownTo}. */

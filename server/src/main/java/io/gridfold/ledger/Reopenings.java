@@ -3,15 +3,17 @@ package io.gridfold.ledger;
 import io.gridfold.ledger.map.Change;
 import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.Dataset;
+import io.gridfold.ledger.map.Erasures;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 
 /**
- * When a command last deleted each dataset or let its horizon fall. A write from before then might
- * bring dropped rows back. Where the cut is not known, a later one stands in, which costs a client
- * one resend. It also has the last command that named each dataset. Owned by the main loop.
+ * When a command last deleted each dataset, let its horizon fall or lifted an erasure. A write from
+ * before then might bring dropped rows back. Where the cut is not known, a later one stands in,
+ * which costs a client one resend. It also has the last command that named each dataset. Owned by
+ * the main loop.
  */
 final class Reopenings {
   private static final int MOST_NAMES = 4 * Dataset.MAX_COUNT;
@@ -49,6 +51,12 @@ final class Reopenings {
       namedCuts.put(dataset.id(), cut);
       if (!dataset.drops().isEmpty()) {
         cuts.putLast(dataset.name(), cut);
+      }
+    }
+    for (Erasures.Edit edit : change.erasures()) {
+      if (edit.demands().stream().anyMatch(demand -> demand.liftedCut() == cut)
+          && names.get(edit.dataset()) instanceof String name) {
+        cuts.putLast(name, cut);
       }
     }
     while (cuts.size() > MOST_NAMES) {

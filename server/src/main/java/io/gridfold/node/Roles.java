@@ -30,6 +30,7 @@ import io.gridfold.tile.TileFolders;
 import io.gridfold.tile.read.ReadServer;
 import io.gridfold.tile.read.Scans;
 import io.gridfold.tile.replica.CopyServer;
+import io.gridfold.tile.replica.Eraser;
 import io.gridfold.tile.replica.ProgressReports;
 import io.gridfold.tile.replica.Tiles;
 import java.util.List;
@@ -61,6 +62,7 @@ final class Roles {
   final ExportGateway exports;
   final ProgressReports progress;
   final CopyServer copies;
+  private final Eraser eraser;
 
   /** Whether the node has ever told its clients that it is ready. */
   private boolean wasReady;
@@ -101,7 +103,10 @@ final class Roles {
     scans = new Scans(context, tiles);
     exports = new ExportGateway(context, queries);
     firstCheck = new FirstCheck(context, tiles);
-    heart = new Heart(context, relays, tiles, intake, sampler, reserve, ledgerCaughtUp, raftIsBusy);
+    eraser = new Eraser(context, tiles, log, scans::oldestCut);
+    heart =
+        new Heart(
+            context, relays, tiles, eraser, intake, sampler, reserve, ledgerCaughtUp, raftIsBusy);
   }
 
   void start(List<TileFolders.Found> folders) {
@@ -109,12 +114,14 @@ final class Roles {
     tiles.start(folders);
     scans.start();
     intake.start();
+    eraser.start();
     heart.start();
     firstCheck.start();
   }
 
   void advance() {
     tiles.advance();
+    eraser.advance();
   }
 
   void setReady(boolean isReady) {

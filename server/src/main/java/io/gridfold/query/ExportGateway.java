@@ -87,7 +87,7 @@ public final class ExportGateway {
       CompletableFuture<Export> done) {
     take(
         new Order(
-            map -> Listing.of(List.of(dataset.apply(map))),
+            map -> Listing.of(List.of(dataset.apply(map)), Map.of()),
             boxes,
             scan,
             OptionalLong.empty(),
@@ -234,7 +234,8 @@ public final class ExportGateway {
                 ? context.map().origins().stream().map(RestoreNote::text).toList()
                 : List.of(),
             opening.listing.datasets().stream()
-                .collect(Collectors.toMap(Dataset::name, Dataset::bornAt)));
+                .collect(Collectors.toMap(Dataset::name, Dataset::bornAt)),
+            opening.listing.erasures());
     var export =
         new TileExport(
             context,

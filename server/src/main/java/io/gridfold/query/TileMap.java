@@ -6,6 +6,7 @@ import io.gridfold.hot.ReplicaRank;
 import io.gridfold.ledger.Refusals;
 import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.Dataset;
+import io.gridfold.ledger.map.Erasures;
 import io.gridfold.ledger.map.Shape;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.ledger.map.Tiling;
@@ -35,11 +36,13 @@ final class TileMap {
   /** The same without each tile's third, which is the first to give up its memory. */
   private final Map<String, List<Service.Home>> warmHomes = new HashMap<>();
 
+  private final Map<Integer, Erasures> erasures;
   private volatile @Nullable Listing listing;
 
   TileMap(ClusterMap map) {
     changedAt = map.changedAt();
     datasets = List.copyOf(map.datasets());
+    erasures = Map.copyOf(map.erasures());
     for (Dataset dataset : datasets) {
       datasetsByName.put(dataset.name(), dataset);
       tilings.put(dataset.id(), map.tiling(dataset.id()));
@@ -79,7 +82,7 @@ final class TileMap {
   Listing listing() {
     Listing known = listing;
     if (known == null) {
-      known = Listing.of(datasets);
+      known = Listing.of(datasets, erasures);
       listing = known;
     }
     return known;

@@ -6,10 +6,13 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.Checksums;
 import io.gridfold.region.Digest;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
 
 /**
  * Which readings an erasure is about. It holds no sensor's id, since it is stored in files that
@@ -26,6 +29,50 @@ public record ErasureRule(
     @JsonProperty("maxE6") long maxE6,
     @JsonProperty("sensors") String sensors) {
   static final int FINGERPRINT_BYTES = 16;
+
+  private static final Pattern TEXT =
+      Pattern.compile("(-?\\d{1,19},){8}((-?\\d{1,19},){6})?[A-Za-z0-9+/]*+");
+
+  /** Reads what {@link #text} gave, or throws {@link IllegalArgumentException}. */
+  public static ErasureRule parse(String text) {
+    if (!TEXT.matcher(text).matches()) {
+      throw new IllegalArgumentException("this is no erasure's rule");
+    }
+    String[] words = text.split(",", -1);
+    var boxes = new ArrayList<Box>();
+    for (int at = 2; at < words.length - 1; at += 6) {
+      boxes.add(
+          new Box(
+              Integer.parseInt(words[at]),
+              Integer.parseInt(words[at + 1]),
+              Integer.parseInt(words[at + 2]),
+              Integer.parseInt(words[at + 3]),
+              Long.parseLong(words[at + 4]),
+              Long.parseLong(words[at + 5])));
+    }
+    var rule =
+        new ErasureRule(
+            List.copyOf(boxes),
+            Long.parseLong(words[0]),
+            Long.parseLong(words[1]),
+            words[words.length - 1]);
+    if (rule.fingerprints().length != FINGERPRINT_BYTES * rule.sensorCount()
+        || !boxes.stream()
+            .allMatch(box -> Box.ALL.contains(box) && box.fromMillis() < box.untilMillis())) {
+      throw new IllegalArgumentException("this is no erasure's rule");
+    }
+    return rule;
+  }
+
+  /** As backups hold it: the values, each box's six numbers and the sensors, between commas. */
+  public String text() {
+    var words = new StringJoiner(",").add(minE6 + "," + maxE6);
+    for (Box box : boxes) {
+      words.add(box.lonFromE7() + "," + box.lonUntilE7() + "," + box.latFromE7());
+      words.add(box.latUntilE7() + "," + box.fromMillis() + "," + box.untilMillis());
+    }
+    return words.add(sensors).toString();
+  }
 
   /** With no ids it takes every sensor. */
   public static ErasureRule of(List<Box> boxes, long minE6, long maxE6, Collection<String> ids) {

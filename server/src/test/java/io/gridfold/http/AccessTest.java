@@ -100,7 +100,9 @@ class AccessTest {
       for (String path : node.get("/openapi.json").ok().get("paths").propertyNames()) {
         for (String query :
             List.of("", "?bbox=2,1,2,1", "?bbox=1,0,3,2&cols=9&rows=9", "?from=x")) {
-          String reply = node.get(path.replace("{name}", "speed") + query, as("read")).text();
+          String reply =
+              node.get(path.replace("{name}", "speed").replace("{id}", "x") + query, as("read"))
+                  .text();
           assertFalse(reply.contains("4711"), path + query);
         }
       }

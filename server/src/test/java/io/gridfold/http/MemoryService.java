@@ -2,6 +2,7 @@ package io.gridfold.http;
 
 import io.gridfold.api.Changes;
 import io.gridfold.api.ClusterStatus;
+import io.gridfold.api.Erasure;
 import io.gridfold.api.Export;
 import io.gridfold.api.LostReadings;
 import io.gridfold.api.MergeStage;
@@ -14,6 +15,7 @@ import io.gridfold.cell.RowSet;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Cuts;
+import io.gridfold.reading.ErasureRule;
 import io.gridfold.reading.Measurements;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Rows;
@@ -58,6 +60,10 @@ public final class MemoryService implements Service {
   private static final int PAGE_ROWS = 1000;
 
   public final Map<String, Set<Reading>> readings = new TreeMap<>();
+
+  /** Those of the dataset speed. They erase nothing. */
+  final Map<String, Erasure> erasures = new TreeMap<>();
+
   final List<String> calls = new CopyOnWriteArrayList<>();
   public final List<CompletableFuture<?>> held = new CopyOnWriteArrayList<>();
   public final AtomicInteger queries = new AtomicInteger();
@@ -283,7 +289,12 @@ public final class MemoryService implements Service {
         cut,
         readings.keySet().stream()
             .map(name -> new DatasetInfo(name, retention.getOrDefault(name, 0L), 0, tags(name)))
-            .toList());
+            .toList(),
+        Map.of(),
+        Map.of(),
+        List.of(),
+        Map.of(),
+        erasures.isEmpty() ? Map.of() : Map.of("speed", List.copyOf(erasures.values())));
   }
 
   public final Map<String, Tags> declared = new ConcurrentHashMap<>();
@@ -398,6 +409,24 @@ public final class MemoryService implements Service {
   public CompletableFuture<LostReadings> acceptLoss(long id) {
     calls.add("accept loss " + id);
     return loss();
+  }
+
+  @Override
+  public CompletableFuture<Long> erase(String dataset, String erasure, ErasureRule rule) {
+    return answer(() -> {
+      erasures.put(erasure, new Erasure(erasure, rule, ++cut, 0, 0, 0));
+      return cut;
+    });
+  }
+
+  @Override
+  public CompletableFuture<Long> lift(String dataset, String erasure) {
+    return answer(() -> {
+      long lifted = ++cut;
+      erasures.computeIfPresent(
+          erasure, (_, one) -> new Erasure(erasure, one.rule(), one.cut(), lifted, lifted, lifted));
+      return lifted;
+    });
   }
 
   @Override

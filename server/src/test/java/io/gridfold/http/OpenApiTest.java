@@ -49,6 +49,11 @@ class OpenApiTest {
       setRetention||{"retention":"30d"}
       declareTags||{"heading":"angle","class":["car"]}
       declareMeasurements||["cars"]
+      erase||{"sensors":["7"],"to":"2020-01-01T00:00:00Z","min_value":3.5,"bbox":[1,2,3,4]}
+      erase||{"sensors":["7"],"to":"2020-01-01T00:00:00Z","min_value":3.5,"bbox":"1,2,3,4"}
+      liftErasure||
+      erasure||
+      erasures||
       tags||
       datasets||
       status||
@@ -141,7 +146,7 @@ class OpenApiTest {
       TestNode.Reply reply =
           node.send(
               operation.method,
-              operation.path.replace("{name}", "speed") + "?" + call[1],
+              operation.path.replace("{name}", "speed").replace("{id}", "case") + "?" + call[1],
               call[2],
               "Content-Type",
               "application/json");
@@ -149,11 +154,16 @@ class OpenApiTest {
         assertEquals(204, reply.status(), line);
         continue;
       }
+      int fine = call[2].endsWith("[1,2,3,4]}") ? 202 : 200;
       assertEquals(
-          call[0].startsWith("watch") || call[2].equals("[{}]") ? 400 : 200, reply.status(), line);
+          call[0].startsWith("watch") || call[2].equals("[{}]") ? 400 : fine, reply.status(), line);
       String type = reply.header("content-type").replaceFirst(";.*", "");
       JsonNode content =
-          resolve(operation.spec.get("responses").get(reply.status() == 200 ? "200" : "default"))
+          resolve(
+                  operation
+                      .spec
+                      .get("responses")
+                      .get(reply.status() == fine ? "" + fine : "default"))
               .get("content");
       assertTrue(content.has(type), line + " gave " + type);
       if (type.endsWith("json")) {

@@ -47,6 +47,10 @@ class RightsTest {
       PUT /v1/datasets/{name}/tags admin
       GET /v1/datasets/{name}/tags any
       DELETE /v1/datasets/{name} admin
+      GET /v1/datasets/{name}/erasures admin
+      GET /v1/datasets/{name}/erasures/{id} admin
+      PUT /v1/datasets/{name}/erasures/{id} admin
+      DELETE /v1/datasets/{name}/erasures/{id} admin
       PUT /v1/datasets/{name}/restore admin
       POST /v1/datasets/{name}/restore admin
       DELETE /v1/datasets/{name}/restore admin
@@ -134,7 +138,7 @@ class RightsTest {
   }
 
   private int status(String operation, String authorization) {
-    String[] parts = operation.replace("{name}", "absent").split(" ", 2);
+    String[] parts = operation.replace("{name}", "absent").replace("{id}", "x").split(" ", 2);
     // A parameter that no path takes is refused after the rights, and so nothing is changed.
     return node.send(parts[0], parts[1] + "?unknown=1", "", "Authorization", authorization)
         .status();

@@ -11,6 +11,7 @@ import io.gridfold.intake.gateway.Batch;
 import io.gridfold.intake.gateway.Write;
 import io.gridfold.intake.log.LogFile;
 import io.gridfold.ledger.map.ChunkKey;
+import io.gridfold.ledger.map.Erasures;
 import io.gridfold.ledger.map.Shape;
 import io.gridfold.ledger.map.Tiling;
 import io.gridfold.reading.Box;
@@ -66,7 +67,11 @@ final class WritePathBenchmark {
             .toList();
     int batchRows = rows * requests;
     List<Chunk> chunks =
-        time("batch", batchRows, writes, some -> Batch.of(1, some, tiling, 0, true).requests());
+        time(
+            "batch",
+            batchRows,
+            writes,
+            some -> Batch.of(1, some, tiling, Erasures.NONE, 0, true).requests());
     var parts =
         chunks.stream()
             .map(chunk -> chunk.parts().stream().map(Chunk.Part::rows).toList())

@@ -32,6 +32,6 @@ class ReopeningsTest {
     reopenings.onCommands(
         new Change(
             ++cut, null, List.of(), List.of(), List.of(), made, deleted, List.of(), List.of(),
-            List.of()));
+            List.of(), List.of()));
   }
 }

@@ -4,6 +4,7 @@ import io.gridfold.api.MergeStage;
 import io.gridfold.sim.check.Report;
 import io.gridfold.sim.drill.CostDrill;
 import io.gridfold.sim.drill.CrowdDrills;
+import io.gridfold.sim.drill.ErasingDrill;
 import io.gridfold.sim.drill.HistoryDrill;
 import io.gridfold.sim.drill.LossDrill;
 import io.gridfold.sim.drill.MergeDrills;
@@ -55,6 +56,7 @@ public final class SimCommand implements Callable<Integer> {
     FULL_WRITERS,
     SLOW_TILE,
     LOSS,
+    ERASING,
     STEPS,
     HISTORY,
     LOAD,
@@ -67,7 +69,7 @@ public final class SimCommand implements Callable<Integer> {
       description =
           "The seeds to run, both ends included. Negative ones have a crowd, and every twentieth seed brings its negative along (default: "
               + USUAL_SEEDS
-              + "). The load, machines and loss drills take them too.")
+              + "). The load, machines, loss and erasing drills take them too.")
   private @Nullable String seeds;
 
   @Option(names = "--threads", description = "Seeds to run at once (default: one for each core).")
@@ -109,7 +111,7 @@ public final class SimCommand implements Callable<Integer> {
     if (nodes < 3) {
       throw new IllegalArgumentException("--nodes must be 3 or more, not " + nodes);
     }
-    return seed == null && (drill == null || drill == Drill.LOSS)
+    return seed == null && (drill == null || drill == Drill.LOSS || drill == Drill.ERASING)
         ? sweep()
         : replay(seed == null ? 1 : seed);
   }
@@ -131,6 +133,7 @@ public final class SimCommand implements Callable<Integer> {
       case FULL_WRITERS -> CrowdDrills.fullWriters(world);
       case SLOW_TILE -> SlowTileDrill.run(world, 60);
       case LOSS -> LossDrill.run(world);
+      case ERASING -> ErasingDrill.run(world);
       case STEPS -> runSteps(world.seed());
       case LOAD -> loadSweep(world.seed()).runCollapses(trace ? 1 : threads);
       case MACHINES -> loadSweep(world.seed()).runOnMachines(nodes, scale, trace ? 1 : threads);
@@ -186,7 +189,7 @@ public final class SimCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     var sweep =
         new Sweep(
-            drill == Drill.LOSS ? LossDrill::run : Simulation::run,
+            world -> drill == null ? Simulation.run(world) : runDrill(drill, world),
             range.first,
             range.last,
             threads,

@@ -1,14 +1,17 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.api.Erasure;
 import io.gridfold.api.Service;
 import io.gridfold.cli.repository.Moment;
 import io.gridfold.input.export.BackupReader;
 import io.gridfold.input.text.BadInputException;
+import io.gridfold.reading.ErasureFilter;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -76,6 +79,15 @@ final class FileReadings implements SavedReadings {
   }
 
   @Override
+  public List<Erasure> erasuresOf(String dataset) {
+    return Objects.requireNonNull(checked).erasures().entrySet().stream()
+        .filter(own -> choice.takes(own.getKey()) && choice.nameOf(own.getKey()).equals(dataset))
+        .flatMap(own -> own.getValue().stream())
+        .filter(one -> one.liftedCut() == 0)
+        .toList();
+  }
+
+  @Override
   public String contentOf(String dataset) {
     Service.Catalog catalog = Objects.requireNonNull(checked);
     List<String> names =
@@ -124,9 +136,19 @@ final class FileReadings implements SavedReadings {
 
   private void forEachChosen(BackupReader reader, BiConsumer<String, Rows> sink)
       throws IOException {
+    var filters = new HashMap<String, ErasureFilter>();
+    // The file may still have the readings of those that were pending.
+    reader
+        .catalog()
+        .erasures()
+        .forEach((dataset, own) ->
+            filters.put(
+                dataset,
+                Erasure.filterOf(own.stream().filter(one -> one.dropCut() == 0).toList())));
     reader.forEachPage(page -> {
       if (choice.takes(page.dataset())) {
-        sink.accept(choice.nameOf(page.dataset()), choice.of(page.rows(), 0));
+        Rows left = filters.getOrDefault(page.dataset(), ErasureFilter.NONE).others(page.rows());
+        sink.accept(choice.nameOf(page.dataset()), choice.of(left, 0));
       }
     });
   }

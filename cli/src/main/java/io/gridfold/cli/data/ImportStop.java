@@ -48,11 +48,11 @@ final class ImportStop implements AutoCloseable {
       uploader.close();
     }
     String rest = endsWithin(COUNTING) ? "" : ", with any that were not yet read";
-    long dropped = run.goodRows() - uploader.acknowledgedRows() - uploader.expiredRows();
+    long dropped = run.goodRows() - uploader.acknowledgedRows() - uploader.unstoredRows();
     Progress.say(
         "stopped: imported "
             + Progress.count(uploader.acknowledgedRows(), "reading")
-            + uploader.expiredNote()
+            + uploader.unstoredNote()
             + "; dropped "
             + (dropped == 0 && rest.isEmpty()
                 ? "none"

@@ -7,13 +7,13 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Repeats a request that is safe to repeat, while it fails for a passing cause. */
-final class Persistence {
+public final class Persistence {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   private Persistence() {}
 
   /** Gives up once its pauses add up to so long. */
-  static <T> T within(Duration most, Consumer<GridfoldException> onRetry, Supplier<T> step) {
+  public static <T> T within(Duration most, Consumer<GridfoldException> onRetry, Supplier<T> step) {
     for (Duration paused = PAUSE; ; paused = paused.plus(PAUSE)) {
       try {
         return step.get();

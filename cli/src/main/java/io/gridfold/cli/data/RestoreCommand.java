@@ -169,6 +169,13 @@ public final class RestoreCommand implements Callable<Integer> {
         Listing made = list(client);
         made.requireSame(plan.datasets(), checked);
         requireRetentions(missing, made);
+        for (String dataset : plan.datasets()) {
+          if (missing.containsKey(dataset)) {
+            RestoredErasures.add(client, dataset, saved.erasuresOf(dataset));
+          } else {
+            RestoredErasures.sayIfLacking(client, dataset, saved.erasuresOf(dataset));
+          }
+        }
         var packer = new Packer(uploader, made::id);
         marks.adopt(made);
         saved.load(packer, made, marks);
@@ -178,7 +185,7 @@ public final class RestoreCommand implements Callable<Integer> {
         Progress.say(
             "Restored "
                 + progress.summary(saved.distinct(uploader.acknowledgedRows()))
-                + uploader.expiredNote()
+                + uploader.unstoredNote()
                 + ".");
         return plan.datasets().stream().filter(one -> !after.marks(one).all().isEmpty()).toList();
       } catch (GridfoldException | BadInputException e) {

@@ -1,8 +1,10 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.api.Erasure;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Periods;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -31,6 +33,9 @@ interface SavedReadings {
       Service.DatasetInfo dataset,
       Map<String, Periods> loaded)
       throws IOException;
+
+  /** The erasures that still stand for a dataset. Their readings are never loaded. */
+  List<Erasure> erasuresOf(String dataset);
 
   /** Names the readings of all times that a dataset is filled from, with no underscore. */
   String contentOf(String dataset);

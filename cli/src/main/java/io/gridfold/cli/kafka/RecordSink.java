@@ -34,6 +34,7 @@ final class RecordSink {
   private long batchBytes;
   private long stored;
   private long expired;
+  private long erased;
   private long passedOver;
   private long records;
   private long goodRecords;
@@ -81,6 +82,8 @@ final class RecordSink {
     List<RecordWriter.Outcome> outcomes = batch.outcomes();
     long storedNow = outcomes.stream().mapToLong(RecordWriter.Outcome::stored).sum();
     stored += storedNow;
+    long erasedNow = outcomes.stream().mapToLong(RecordWriter.Outcome::erased).sum();
+    erased += erasedNow;
     expired += outcomes.stream().mapToLong(RecordWriter.Outcome::expired).sum();
     int[] rows = new int[outcomes.size()];
     for (int at = 0; at < unread.size(); at++) {
@@ -93,7 +96,7 @@ final class RecordSink {
       }
       passedOver += parsed.passedOver();
       countValues(parsed);
-      count(unread.get(at), parsed, refusals, storedNow == 0);
+      count(unread.get(at), parsed, refusals, storedNow + erasedNow == 0);
     }
     unread.clear();
   }
@@ -184,7 +187,7 @@ final class RecordSink {
         + Progress.count(records, "record")
         + "; "
         + Progress.count(badRecords, "bad record")
-        + Uploader.expiredNote(expired)
+        + Uploader.unstoredNote(expired, erased)
         + values.note()
         + (passedOver == 0 ? "" : "; " + ReadOptions.passedOver(passedOver));
   }

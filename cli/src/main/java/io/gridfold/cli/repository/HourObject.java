@@ -3,6 +3,8 @@ package io.gridfold.cli.repository;
 import io.gridfold.reading.Hours;
 import io.gridfold.reading.Periods;
 import java.time.Instant;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An object with some of one dataset's readings of one hour, in {@link Frames}.
@@ -57,6 +59,27 @@ public record HourObject(
         ? this
         : new HourObject(
             key, hour, bytes, rows, millis, asideMillis, untilMillis, cut, lastFall, fate);
+  }
+
+  /** Itself if there is none, and nothing if that has no rows. */
+  Stream<HourObject> replacedBy(Rewriting.@Nullable Replacement other) {
+    if (other == null) {
+      return Stream.of(this);
+    }
+    return other.rows() == 0
+        ? Stream.empty()
+        : Stream.of(
+            new HourObject(
+                other.key(),
+                hour,
+                other.bytes(),
+                other.rows(),
+                fromMillis,
+                asideMillis,
+                untilMillis,
+                cut,
+                lastFall,
+                fate));
   }
 
   HourObject with(Fate newFate) {

@@ -1,7 +1,10 @@
 package io.gridfold.cli.repository;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.gridfold.reading.Cuts;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -14,6 +17,8 @@ import java.util.stream.Stream;
  * @param series the one that was added to last comes last
  * @param checkedUpTo where the next backup goes on with its {@link Scrub}
  * @param damaged the keys of the objects that were found damaged, and have not been given up
+ * @param erasures all that any backup so far has seen. They count for the earlier backups too
+ * @param replacements what stands for the objects of earlier manifests that have been rewritten
  */
 public record Manifest(
     int format,
@@ -25,10 +30,68 @@ public record Manifest(
     long keepMillis,
     List<Series> series,
     String checkedUpTo,
-    Set<String> damaged) {
+    Set<String> damaged,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<SavedErasure> erasures,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Rewriting.Replacement> replacements) {
   static final int FORMAT = 3;
   static final Manifest NONE =
       new Manifest(FORMAT, 0, "", Cuts.EVER, 0, "", 0, List.of(), "", Set.of());
+
+  /** One that knows of no erasure. */
+  Manifest(
+      int format,
+      int number,
+      String cluster,
+      long cut,
+      long writer,
+      String madeAt,
+      long keepMillis,
+      List<Series> series,
+      String checkedUpTo,
+      Set<String> damaged) {
+    this(
+        format,
+        number,
+        cluster,
+        cut,
+        writer,
+        madeAt,
+        keepMillis,
+        series,
+        checkedUpTo,
+        damaged,
+        List.of(),
+        Map.of());
+  }
+
+  /** This backup, with what the newest manifest knows of erasures. */
+  Manifest amendedBy(Manifest newest) {
+    return amended(newest.erasures, newest.replacements);
+  }
+
+  Manifest amended(List<SavedErasure> newErasures, Map<String, Rewriting.Replacement> byKey) {
+    List<Series> replaced =
+        series.stream()
+            .map(one ->
+                one.with(
+                    one.objects().stream()
+                        .flatMap(object -> object.replacedBy(byKey.get(object.key())))
+                        .toList()))
+            .toList();
+    return new Manifest(
+        format,
+        number,
+        cluster,
+        cut,
+        writer,
+        madeAt,
+        keepMillis,
+        replaced,
+        checkedUpTo,
+        damaged,
+        newErasures,
+        byKey);
+  }
 
   public Stream<HourObject> objects() {
     return series.stream().flatMap(one -> one.objects().stream());
@@ -46,7 +109,18 @@ public record Manifest(
 
   Manifest with(long newKeepMillis) {
     return new Manifest(
-        format, number, cluster, cut, writer, madeAt, newKeepMillis, series, checkedUpTo, damaged);
+        format,
+        number,
+        cluster,
+        cut,
+        writer,
+        madeAt,
+        newKeepMillis,
+        series,
+        checkedUpTo,
+        damaged,
+        erasures,
+        replacements);
   }
 
   /**

@@ -42,7 +42,7 @@ final class Salvage {
     }
     notes.accept(
         ("Salvaging %s. The result may lack some of its readings, and may hold"
-                + " others that had been deleted or had expired.")
+                + " others that had been deleted or erased, or had expired.")
             .formatted(lost.names()));
     var salvage = new Salvage(lost, notes);
     for (int backup :
@@ -57,7 +57,7 @@ final class Salvage {
         .map(Repository.End::datasets)
         .ifPresent(salvage::judgeBy);
     salvage.addUnnoted();
-    return Manifest.salvaged(lost.newest(), salvage.series);
+    return Manifest.salvaged(lost.newest(), salvage.series).amendedBy(lost.last());
   }
 
   private void addNoted(Series described) {

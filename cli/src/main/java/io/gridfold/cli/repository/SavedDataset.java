@@ -25,7 +25,7 @@ public final class SavedDataset {
    *
    * @param tags what its rows' codes mean
    */
-  public record Item(HourObject object, Tags tags, int layer) {}
+  public record Item(Series series, HourObject object, Tags tags, int layer) {}
 
   /** The newest hour first, and its lowest layer. */
   public static final Comparator<Item> ORDER =
@@ -35,7 +35,7 @@ public final class SavedDataset {
       Comparator.comparing(Series::deleted).thenComparing(series -> series.tags().isEmpty());
 
   /** Objects that agree in this cannot have one reading with different tags. */
-  private record Origin(String series, int backup, int lastFall) {}
+  private record Origin(String series, int backup, long cut, int lastFall) {}
 
   private record Layer(Origin origin, int number) {}
 
@@ -66,14 +66,16 @@ public final class SavedDataset {
       Tags own = Tags.parse(series.tags());
       List<HourObject> objects = series.objects().reversed().stream().filter(wanted).toList();
       for (HourObject object : objects) {
-        var origin = new Origin(series.id(), Repository.backupOf(object.key()), object.lastFall());
+        var origin =
+            new Origin(
+                series.id(), Repository.backupOf(object.key()), object.cut(), object.lastFall());
         Layer layer =
             layers.merge(
                 object.hour(),
                 new Layer(origin, 0),
                 (last, _) ->
                     last.origin.equals(origin) ? last : new Layer(origin, last.number + 1));
-        items.add(new Item(object, own, isTagged ? layer.number : 0));
+        items.add(new Item(series, object, own, isTagged ? layer.number : 0));
       }
       for (Tag tag : series.objects().isEmpty() ? List.<Tag>of() : own.list()) {
         Tags one = Tags.of(List.of(tag));

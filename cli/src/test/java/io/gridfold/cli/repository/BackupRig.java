@@ -40,6 +40,11 @@ class BackupRig implements BackupRun.Operator {
     return run(new BackupRun.Order(3, keepDays * MadeUpCluster.DAY, false, true, Set.of()));
   }
 
+  boolean rewrite(long keepDays) throws IOException {
+    run(new BackupRun.Order(3, keepDays * MadeUpCluster.DAY, false, false, Set.of(), true));
+    return outcome.unerased().isEmpty();
+  }
+
   private boolean run(BackupRun.Order order) throws IOException {
     BackupRun.Source source =
         query -> {

@@ -2,9 +2,12 @@ package io.gridfold.cli.repository;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Erasure;
 import io.gridfold.api.Service;
 import io.gridfold.client.Refused;
 import io.gridfold.input.export.BackupWriter;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.ErasureRule;
 import io.gridfold.reading.Hours;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tag;
@@ -40,6 +43,7 @@ final class MadeUpCluster {
   private static final class Data {
     final Map<Reading, Stored> readings = new LinkedHashMap<>();
     final Map<Integer, Long> fallen = new HashMap<>();
+    final Map<String, Erasure> erasures = new LinkedHashMap<>();
     long life = UNIQUE.incrementAndGet();
     int id;
     long retentionMillis;
@@ -53,6 +57,7 @@ final class MadeUpCluster {
       var copy = new Data();
       copy.readings.putAll(readings);
       copy.fallen.putAll(fallen);
+      copy.erasures.putAll(erasures);
       copy.life = life;
       copy.id = id;
       copy.retentionMillis = retentionMillis;
@@ -161,7 +166,9 @@ final class MadeUpCluster {
 
   void store(Reading reading, int code) {
     Data data = change(reading.dataset);
-    if (reading.timeMillis >= data.horizonMillis(nowMillis)) {
+    if (reading.timeMillis >= data.horizonMillis(nowMillis)
+        && data.erasures.values().stream()
+            .noneMatch(one -> one.liftedCut() == 0 && matches(one, reading))) {
       data.readings.putIfAbsent(reading, new Stored(cut, code));
     }
   }
@@ -178,6 +185,34 @@ final class MadeUpCluster {
 
   void declare(String name, String tags) {
     change(name).tags = Tags.parse(tags);
+  }
+
+  /** Begins to erase a range of values, and gives the erasure's name. */
+  String erase(String name, long least, long greatest) {
+    var rule =
+        ErasureRule.of(List.of(Box.ALL.during(0, NOW + 999 * DAY)), least, greatest, List.of());
+    Data data = change(name);
+    data.erasures.put("e" + cut, new Erasure("e" + cut, rule, cut, 0, 0, 0));
+    return "e" + cut;
+  }
+
+  /** Takes an erasure one step: it is done, then lifted, and then forgotten. */
+  void advance(String name, String erasure) {
+    Data data = change(name);
+    Erasure one = data.erasures.get(erasure);
+    if (one.dropCut() == 0) {
+      data.readings.keySet().removeIf(reading -> matches(one, reading));
+      data.erasures.put(erasure, new Erasure(erasure, one.rule(), one.cut(), cut, cut, 0));
+    } else if (one.liftedCut() == 0) {
+      data.erasures.put(
+          erasure, new Erasure(erasure, one.rule(), one.cut(), one.dropCut(), one.doneCut(), cut));
+    } else {
+      data.erasures.remove(erasure);
+    }
+  }
+
+  static boolean matches(Erasure erasure, Reading reading) {
+    return reading.value >= erasure.rule().minE6() && reading.value <= erasure.rule().maxE6();
   }
 
   /** As when its loss is accepted. */
@@ -222,13 +257,17 @@ final class MadeUpCluster {
   Service.Catalog catalog() {
     var infos = new ArrayList<Service.DatasetInfo>();
     var ids = new HashMap<String, Integer>();
+    var erasures = new HashMap<String, List<Erasure>>();
     datasets.forEach((name, data) -> {
       infos.add(
           new Service.DatasetInfo(
               name, data.retentionMillis, data.horizonMillis(nowMillis), data.tags, data.fallen));
       ids.put(name, data.id);
+      if (!data.erasures.isEmpty()) {
+        erasures.put(name, List.copyOf(data.erasures.values()));
+      }
     });
-    return new Service.Catalog(cut, infos, ids, writers);
+    return new Service.Catalog(cut, infos, ids, writers).with(erasures);
   }
 
   /** Answers {@code /v1/backup}. It holds no cut but the newest. */

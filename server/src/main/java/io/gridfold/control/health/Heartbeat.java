@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param featureLevel the highest that its release understands
  * @param warnings what only the node itself can know
  * @param tokensDigest equal on nodes that accept the same tokens; 0 if it has none
+ * @param erased the stages of passes of erasures that it has finished, by their cuts
  */
 public record Heartbeat(
     NodeId node,
@@ -35,4 +36,5 @@ public record Heartbeat(
     List<TrafficSampler.Sample> samples,
     int featureLevel,
     List<String> warnings,
-    long tokensDigest) {}
+    long tokensDigest,
+    List<Long> erased) {}

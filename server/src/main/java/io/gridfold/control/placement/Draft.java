@@ -4,6 +4,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.map.Change;
 import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.Dataset;
+import io.gridfold.ledger.map.Erasures;
 import io.gridfold.ledger.map.Gaps;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.RestoreNote;
@@ -30,6 +31,7 @@ public final class Draft {
   public final List<Integer> removedDatasets = new ArrayList<>();
   public final List<Integer> removedTiles = new ArrayList<>();
   public final List<RestoreNote> origins = new ArrayList<>();
+  public final List<Erasures.Edit> erasures = new ArrayList<>();
   public long clusterId;
   public Voters voters;
   public long trim;
@@ -146,7 +148,8 @@ public final class Draft {
         && removedNodes.isEmpty()
         && streams.isEmpty()
         && tiles.isEmpty()
-        && removedTiles.isEmpty()) {
+        && removedTiles.isEmpty()
+        && erasures.isEmpty()) {
       return null;
     }
     return new Change(
@@ -159,6 +162,7 @@ public final class Draft {
         removedDatasets,
         List.copyOf(tiles.values()),
         removedTiles,
-        origins);
+        origins,
+        erasures);
   }
 }

@@ -29,8 +29,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs admin commands on the leader: creating, retaining, tagging and deleting datasets, draining
- * nodes, and accepting a loss.
+ * Runs admin commands on the leader: creating, retaining, tagging and deleting datasets, erasing,
+ * draining nodes, and accepting a loss.
  */
 public final class CommandRunner implements Policy {
   private final Context context;
@@ -117,6 +117,9 @@ public final class CommandRunner implements Policy {
           draft.map.tiling(id).shapes().forEach(shape -> draft.removedTiles.add(shape.tile()));
         }
         case ACCEPT_LOSS -> loss.accept(draft, placement);
+        case ERASE, LIFT ->
+            new Erasing(context, heartbeats)
+                .command(draft, Objects.requireNonNull(dataset), command);
         case VOID -> {}
         case DRAIN, CANCEL_DRAIN -> {
           // One at a time, since each was checked against the nodes that were staying before it.
@@ -138,7 +141,10 @@ public final class CommandRunner implements Policy {
    * who still waits needs a cut with no later write, so the gateways are asked for a pause.
    */
   private boolean yieldsToWrites(AdminCommand command) {
-    if (!AdminCommands.dropsReadings(command, context.map()) || !mayReachLaterWrites(command)) {
+    // An erasure is the same rule whenever it runs.
+    if (command.kind() == AdminCommand.Kind.ERASE
+        || !AdminCommands.dropsReadings(command, context.map())
+        || !mayReachLaterWrites(command)) {
       return false;
     }
     var pause =

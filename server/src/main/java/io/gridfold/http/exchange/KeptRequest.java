@@ -134,7 +134,8 @@ public final class KeptRequest {
     earliestCut = Long.MAX_VALUE;
     return last.stream()
         .map(one ->
-            new Service.Written(one.cut(), Math.min(earlier, one.earliestCut()), one.expired()))
+            new Service.Written(
+                one.cut(), Math.min(earlier, one.earliestCut()), one.expired(), one.erased()))
         .toList();
   }
 

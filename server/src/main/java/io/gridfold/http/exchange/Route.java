@@ -28,6 +28,9 @@ public record Route(
     boolean takesNarrowed,
     boolean takesAnyRight,
     @Nullable Function<Parameters, String> dataset) {
+  /** The one path with a second name, which its endpoints get as the parameter {@code id}. */
+  public static final String ERASURE = "/v1/datasets/{name}/erasures/{id}";
+
   public Route(
       HttpMethod method,
       String path,

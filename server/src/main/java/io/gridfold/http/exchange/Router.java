@@ -20,8 +20,10 @@ public final class Router {
   private static final List<String> NAMED_PREFIXES =
       List.of("/v1/datasets/", "/v1/nodes/", "/page/");
 
-  /** A path as the routes have it, and what stood for its {@code {name}}. */
-  private record Path(String pattern, String name) {
+  /** A path as the routes have it, and what stood for its {@code {name}} and its {@code {id}}. */
+  private record Path(String pattern, String name, String id) {
+    private static final String ERASURES = Route.ERASURE.replace("{id}", "");
+
     static Path of(String path) {
       for (String prefix : NAMED_PREFIXES) {
         if (path.startsWith(prefix)
@@ -29,11 +31,13 @@ public final class Router {
             && path.charAt(prefix.length()) != '/') {
           int slash = path.indexOf('/', prefix.length());
           int end = slash < 0 ? path.length() : slash;
+          String pattern = prefix + "{name}" + path.substring(end);
+          String id = pattern.startsWith(ERASURES) ? pattern.substring(ERASURES.length()) : "";
           return new Path(
-              prefix + "{name}" + path.substring(end), path.substring(prefix.length(), end));
+              id.isEmpty() ? pattern : Route.ERASURE, path.substring(prefix.length(), end), id);
         }
       }
-      return new Path(path, "");
+      return new Path(path, "", "");
     }
   }
 
@@ -80,6 +84,9 @@ public final class Router {
     exchange.permit.open(route, authenticator);
     OlderCommands.refuse(request.headers(), route);
     Parameters parameters = Parameters.of(path.name, uri, route.parameters());
+    if (!path.id.isEmpty()) {
+      parameters.values().put("id", path.id);
+    }
     if (!exchange.permit.admit(parameters)) {
       return;
     }

@@ -92,7 +92,9 @@ public final class InfluxWrites {
         new Service.Written(
             shares.stream().mapToLong(Service.Written::cut).max().orElseThrow(),
             shares.stream().mapToLong(Service.Written::earliestCut).min().orElseThrow(),
-            shares.stream().mapToInt(Service.Written::expired).sum());
+            shares.stream().mapToInt(Service.Written::expired).sum(),
+            shares.stream().mapToInt(Service.Written::erased).sum());
+    long stored = parsed.readings() - written.expired() - written.erased();
     if (parsed.rejected() > 0 && parsed.readings() == 0) {
       throw firstFault(parsed);
     }
@@ -110,7 +112,7 @@ public final class InfluxWrites {
                   ? ", points beyond retention policy dropped=" + written.expired()
                   : "")
               + "; the other "
-              + (parsed.readings() - written.expired())
+              + stored
               + " are stored; "
               + firstFault(parsed).getMessage());
     }
@@ -120,7 +122,7 @@ public final class InfluxWrites {
           "partial write: points beyond retention policy dropped="
               + written.expired()
               + "; the other "
-              + (parsed.readings() - written.expired())
+              + stored
               + " are stored");
     }
     exchange.replyNoContent();

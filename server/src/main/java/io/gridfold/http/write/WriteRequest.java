@@ -62,8 +62,11 @@ public record WriteRequest(InputFormat format, InputOptions options, Receipt rec
 
   private static void print(
       JsonGenerator out, Parsed.Share share, Service.Written written, Missing rule) {
-    out.writeNumberProperty("accepted", share.rows().size() - written.expired());
+    out.writeNumberProperty("accepted", share.rows().size() - written.expired() - written.erased());
     out.writeNumberProperty("expired", written.expired());
+    if (written.erased() > 0) {
+      out.writeNumberProperty("erased", written.erased());
+    }
     if (rule == Missing.SKIP) {
       out.writeNumberProperty("missing", share.missing());
     }

@@ -16,6 +16,12 @@ public final class Backup {
 
   static final byte TAGGED_VERSION = 2;
 
+  /** It has {@link #ERASURES}. Earlier releases would restore their readings, and so refuse it. */
+  static final byte ERASING_VERSION = 3;
+
+  /** Just after the catalog: in lines of text, each erasure with its dataset's name before it. */
+  static final byte ERASURES = 'X';
+
   /**
    * The cut, the number of datasets, and each one's name, retention and horizon. From version 2 on,
    * a 16-bit length and the text of its tags follow. Nodes of 0.5.1 or later add what earlier

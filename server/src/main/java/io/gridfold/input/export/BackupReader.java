@@ -1,5 +1,6 @@
 package io.gridfold.input.export;
 
+import io.gridfold.api.Erasure;
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
 import io.gridfold.input.text.BadInputException;
@@ -15,8 +16,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /**
@@ -48,12 +51,12 @@ public final class BackupReader {
     }
     position = magic.length;
     byte version = read(1)[0];
-    if (version != Backup.PLAIN_VERSION && version != Backup.TAGGED_VERSION) {
+    if (version < Backup.PLAIN_VERSION || version > Backup.ERASING_VERSION) {
       throw new BadInputException(
           "the backup has format version "
               + version
               + ", and this Gridfold reads versions up to "
-              + Backup.TAGGED_VERSION);
+              + Backup.ERASING_VERSION);
     }
     Frame ids = frame();
     if (part != (ids.kind() == Backup.PART)) {
@@ -68,11 +71,30 @@ public final class BackupReader {
     }
     try {
       var body = ByteBuffer.wrap(first.body());
-      var read = readCatalog(body, version == Backup.TAGGED_VERSION);
+      var read = readCatalog(body, version >= Backup.TAGGED_VERSION);
       var origin = part ? ByteBuffer.wrap(ids.body()) : body;
-      catalog = part || origin.hasRemaining() ? withRest(read, body, origin, part) : read;
+      var whole = part || origin.hasRemaining() ? withRest(read, body, origin, part) : read;
+      catalog = version == Backup.ERASING_VERSION ? whole.with(erasures(frame())) : whole;
     } catch (BufferUnderflowException e) {
       throw damaged("its catalog ends early");
+    }
+  }
+
+  private Map<String, List<Erasure>> erasures(Frame frame) {
+    if (frame.kind() != Backup.ERASURES) {
+      throw damaged("its erasures do not follow its catalog");
+    }
+    try {
+      return new String(frame.body(), StandardCharsets.US_ASCII)
+          .lines()
+          .collect(
+              Collectors.groupingBy(
+                  line -> line.split(" ", 2)[0],
+                  Collectors.mapping(
+                      line -> Erasure.parse(line.substring(line.indexOf(' ') + 1)),
+                      Collectors.toList())));
+    } catch (IllegalArgumentException e) {
+      throw damaged(String.valueOf(e.getMessage()));
     }
   }
 
@@ -187,7 +209,10 @@ public final class BackupReader {
   private Frame frame() throws IOException {
     byte[] head = read(5);
     int length = ByteBuffer.wrap(head).getInt(1);
-    int mostBytes = head[0] == Backup.CATALOG ? Backup.MAX_CATALOG_BYTES : Backup.MAX_FRAME_BYTES;
+    int mostBytes =
+        head[0] == Backup.CATALOG || head[0] == Backup.ERASURES
+            ? Backup.MAX_CATALOG_BYTES
+            : Backup.MAX_FRAME_BYTES;
     if (length < 0 || length > mostBytes) {
       throw damaged("a frame claims " + length + " bytes");
     }

@@ -32,20 +32,24 @@ public final class BackupWriter {
 
   public byte[] start() {
     int tagBytes = catalog.datasets().stream().mapToInt(one -> one.tags().text().length()).sum();
+    boolean erases = !catalog.erasures().isEmpty();
     var body = ByteBuffer.allocate(12 + names.size() * (19 + 255) + tagBytes);
     body.putLong(catalog.cut()).putInt(names.size());
     for (Service.DatasetInfo dataset : catalog.datasets()) {
       byte[] name = dataset.name().getBytes(StandardCharsets.UTF_8);
       body.put((byte) name.length).put(name);
       body.putLong(dataset.retentionMillis()).putLong(dataset.horizonMillis());
-      if (tagBytes > 0) {
+      if (tagBytes > 0 || erases) {
         byte[] tags = dataset.tags().text().getBytes(StandardCharsets.UTF_8);
         body.putChar((char) tags.length).put(tags);
       }
     }
     var out = new ByteArrayOutputStream();
     out.writeBytes(Backup.MAGIC.getBytes(StandardCharsets.UTF_8));
-    out.write(tagBytes > 0 ? Backup.TAGGED_VERSION : Backup.PLAIN_VERSION);
+    out.write(
+        erases
+            ? Backup.ERASING_VERSION
+            : tagBytes > 0 ? Backup.TAGGED_VERSION : Backup.PLAIN_VERSION);
     ByteBuffer origin = origin();
     if (part) {
       out.writeBytes(seal(frame(Backup.PART, origin.remaining()).put(origin)));
@@ -56,6 +60,15 @@ public final class BackupWriter {
     ByteBuffer tail = isOfNode && !part ? origin : ByteBuffer.allocate(0);
     int length = body.position() + events.remaining() + tail.remaining();
     out.writeBytes(seal(frame(Backup.CATALOG, length).put(body.flip()).put(events).put(tail)));
+    if (erases) {
+      var lines = new StringBuilder();
+      names.forEach(name ->
+          catalog
+              .erasures(name)
+              .forEach(one -> lines.append(name).append(' ').append(one.text()).append('\n')));
+      byte[] text = lines.toString().getBytes(StandardCharsets.US_ASCII);
+      out.writeBytes(seal(frame(Backup.ERASURES, text.length).put(text)));
+    }
     return out.toByteArray();
   }
 

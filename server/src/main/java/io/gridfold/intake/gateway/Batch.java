@@ -3,6 +3,7 @@ package io.gridfold.intake.gateway;
 import io.gridfold.admission.Flow;
 import io.gridfold.intake.Chunk;
 import io.gridfold.intake.IntakeMessage.Append;
+import io.gridfold.ledger.map.Erasures;
 import io.gridfold.ledger.map.TileSet;
 import io.gridfold.ledger.map.Tiling;
 import io.gridfold.reading.Rows;
@@ -23,15 +24,22 @@ public record Batch(
     Chunk requests,
     TileSet tiles,
     int unknownFromTile,
-    boolean onBeat) {
+    boolean onBeat,
+    ErasedRows erased) {
   private static final int MIN_PART_ROWS = 16;
 
-  /** Encodes and routes the requests. Any thread may call it. */
+  /** Filters, encodes and routes the requests. Any thread may call it. */
   public static Batch of(
-      int dataset, List<Write> writes, Tiling tiling, int unknownFromTile, boolean onBeat) {
+      int dataset,
+      List<Write> writes,
+      Tiling tiling,
+      Erasures erasures,
+      int unknownFromTile,
+      boolean onBeat) {
     var parts = new ArrayList<Chunk.Part>();
     var tiles = new BitSet();
-    Rows rows = Rows.join(writes.stream().map(Write::rows).toList());
+    var erased = new ErasedRows(dataset, erasures);
+    Rows rows = Rows.join(writes.stream().map(write -> erased.filter(write.rows())).toList());
     for (int[] group : group(rows, tiling, tiles)) {
       for (int from = 0; from < group.length; from += Chunk.PART_ROWS) {
         int[] some =
@@ -39,7 +47,8 @@ public record Batch(
         parts.add(new Chunk.Part(dataset, RowsCodec.encode(rows, some)));
       }
     }
-    return new Batch(dataset, writes, new Chunk(parts), TileSet.of(tiles), unknownFromTile, onBeat);
+    return new Batch(
+        dataset, writes, new Chunk(parts), TileSet.of(tiles), unknownFromTile, onBeat, erased);
   }
 
   /**

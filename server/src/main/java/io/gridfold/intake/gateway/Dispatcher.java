@@ -260,7 +260,8 @@ final class Dispatcher {
    * stream, and so do full disks. So a write that they shut out gets no further than this.
    */
   private @Nullable StreamInfo assign(Flight flight) {
-    if (flight.batch.writes().stream().anyMatch(write -> write.isOutdated(commands))) {
+    if (flight.batch.writes().stream().anyMatch(write -> write.isOutdated(commands))
+        || flight.batch.erased().isOutdated(context.map())) {
       forget(flight);
       listener.onOutdated(flight.batch, flight.deliveries.earliestCut(NO_ID, Long.MAX_VALUE));
       return null;

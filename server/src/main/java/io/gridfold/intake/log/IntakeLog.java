@@ -65,12 +65,22 @@ public final class IntakeLog {
   private long nextFile;
   private @Nullable LogFile file;
   private boolean writing;
+
+  /** No file below this number gets the write that is under way. */
+  private long writingTo;
+
   private long damageCount;
   private boolean scrubbing;
   private boolean persisting;
 
   /** The newest file that has lost a chunk. It may have been deleted, so it gets no more. */
   private long damagedFile = -1;
+
+  /** The files with lower numbers may hold erased readings. They get no more, and are no spares. */
+  private long purgedBelow;
+
+  /** How many files are being deleted or made spares. */
+  private int leaving;
 
   public IntakeLog(Context context, WriteMemory memory, DiskReserve reserve) {
     this.context = context;
@@ -283,19 +293,40 @@ public final class IntakeLog {
         LogFile open = file != null && file.path().equals(path) ? file : null;
         file = open == null ? file : null;
         boolean spare = isWorthKeeping(path, held);
+        leaving++;
         context
-            .env()
-            .background()
-            .execute(() -> {
-              if (open != null) {
-                open.close();
-              }
-              if (!(spare && spares.keep(path)) && !disk.deleteIfRoom(path)) {
-                context.loop().execute(() -> index(path, List.of()));
-              }
-            });
+            .loop()
+            .offload(
+                context.env().background(),
+                () -> {
+                  if (open != null) {
+                    open.close();
+                  }
+                  return (spare && spares.keep(path)) || disk.deleteIfRoom(path);
+                },
+                gone -> {
+                  leaving--;
+                  if (!gone) {
+                    index(path, List.of());
+                  }
+                });
       }
     }
+  }
+
+  /** Has every present file deleted once it is trimmed. Call it when no erased row can come. */
+  public void purge() {
+    // The chunks that wait for a write may begin the next file.
+    purgedBelow = nextFile + (queued.isEmpty() ? 0 : 1);
+    spares.purgeBelow(purgedBelow);
+  }
+
+  /** Whether those are gone. */
+  public boolean isPurged() {
+    return leaving == 0
+        && !(writing && writingTo < purgedBelow)
+        && files.keySet().stream().allMatch(path -> LogFile.number(path) >= purgedBelow)
+        && spares.isPurged();
   }
 
   /** Only a file that this start has written is sure to hold no record of a later generation. */
@@ -377,8 +408,10 @@ public final class IntakeLog {
         current != null
             && (current.size() >= context.tuning().logFileBytes()
                 || files.getOrDefault(current.path(), List.of()).size() >= mostRecords()
+                || LogFile.number(current.path()) < purgedBelow
                 || LogFile.number(current.path()) == damagedFile);
     long number = nextFile++;
+    writingTo = current == null || spent ? number : LogFile.number(current.path());
     String spare = current == null || spent ? spares.take() : null;
     Chain.Link origin = context.view().chain().end();
 

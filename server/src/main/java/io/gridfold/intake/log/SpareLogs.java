@@ -27,6 +27,11 @@ final class SpareLogs {
 
   private final ArrayDeque<String> unwanted = new ArrayDeque<>();
 
+  /** The files that had lower numbers may hold erased readings. */
+  private long purgedBelow;
+
+  private int deleting;
+
   SpareLogs(Context context, DiskReserve reserve) {
     this.context = context;
     this.reserve = reserve;
@@ -63,7 +68,15 @@ final class SpareLogs {
       return false;
     }
     disk.syncFolder(LogFile.FOLDER);
-    context.loop().execute(() -> add(path, true));
+    context
+        .loop()
+        .execute(() -> {
+          if (LogFile.number(log) < purgedBelow) {
+            discard(path);
+          } else {
+            add(path, true);
+          }
+        });
     return true;
   }
 
@@ -84,20 +97,36 @@ final class SpareLogs {
     unwanted.add(path);
   }
 
+  /** Has those that it has deleted, and any that come from files below a number. */
+  void purgeBelow(long number) {
+    purgedBelow = number;
+    while (spares.poll() instanceof Spare spare) {
+      discard(spare.path);
+    }
+  }
+
+  boolean isPurged() {
+    return unwanted.isEmpty() && deleting == 0;
+  }
+
   void tidy() {
     while (spares.peek() instanceof Spare oldest
         && (!hasRoom() || context.nowNanos() - oldest.expiresAtNanos > 0)) {
       unwanted.add(spares.remove().path);
     }
     while (unwanted.poll() instanceof String path) {
+      deleting++;
       context
-          .env()
-          .background()
-          .execute(() -> {
-            if (!disk.deleteIfRoom(path)) {
-              context.loop().execute(() -> unwanted.add(path));
-            }
-          });
+          .loop()
+          .offload(
+              context.env().background(),
+              () -> disk.deleteIfRoom(path),
+              deleted -> {
+                deleting--;
+                if (!deleted) {
+                  unwanted.add(path);
+                }
+              });
     }
   }
 }

@@ -199,6 +199,14 @@ public final class CutLog {
     passed.removeIf(cut -> cut.chunks.isEmpty());
   }
 
+  /** Makes a tile's files from before a cut that is trimmed count as lacking it. */
+  void outdate(int tile, long cut) {
+    if (lastTouch(tile) <= cut) {
+      lastTouch.remove(tile);
+    }
+    trimmedTouch.set(tile, Math.max(trimmedTouch(tile), cut));
+  }
+
   private void noteTrimmed(List<Cut> passed, Change.Header header) {
     var newest = new Long2LongHashMap(TileCuts.NONE);
     for (Cut cut : passed) {

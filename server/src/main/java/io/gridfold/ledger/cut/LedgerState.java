@@ -6,6 +6,8 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Stored;
 import io.gridfold.ledger.map.Change;
 import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Erasures;
+import io.gridfold.ledger.map.Tile;
 import io.gridfold.ledger.map.TileTable;
 import java.util.List;
 import java.util.Objects;
@@ -74,8 +76,20 @@ public final class LedgerState {
       map.apply(change);
       cuts.apply(change, before);
       map.removeStreams(cuts::forgetIfSpent);
+      change.erasures().forEach(this::outdateFiles);
     }
     return entry;
+  }
+
+  /** A replica that has missed a drop can no longer make up for it once its rules are forgotten. */
+  private void outdateFiles(Erasures.Edit edit) {
+    if (edit.outdatedBelow() > 0) {
+      map.tiling(edit.dataset())
+          .shapes()
+          .filter(shape ->
+              map.tile(shape.tile()) instanceof Tile tile && tile.bornAt() < edit.outdatedBelow())
+          .forEach(shape -> cuts.outdate(shape.tile(), edit.outdatedBelow()));
+    }
   }
 
   Image image() {

@@ -25,7 +25,11 @@ public record Change(
     @JsonProperty("origins")
         @JsonInclude(JsonInclude.Include.NON_EMPTY)
         @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<RestoreNote> origins) {
+        List<RestoreNote> origins,
+    @JsonProperty("erasures")
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Erasures.Edit> erasures) {
   /**
    * The map's single values.
    *

@@ -23,6 +23,7 @@ public final class ClusterMap {
   private final Map<Integer, Dataset> datasets = new TreeMap<>();
   private final Map<String, Dataset> datasetsByName = new HashMap<>();
   private final RestoreNotes origins = new RestoreNotes();
+  private final Map<Integer, Erasures> erasures = new TreeMap<>();
   private final TileTable tiles;
   private Change.Header header = Change.Header.NONE;
   private @Nullable Groups groups;
@@ -215,6 +216,15 @@ public final class ClusterMap {
     return origins.all();
   }
 
+  /** Of the datasets that have any, by id. */
+  public Map<Integer, Erasures> erasures() {
+    return Collections.unmodifiableMap(erasures);
+  }
+
+  public Erasures erasures(int dataset) {
+    return erasures.isEmpty() ? Erasures.NONE : erasures.getOrDefault(dataset, Erasures.NONE);
+  }
+
   public @Nullable Dataset dataset(int id) {
     return datasets.get(id);
   }
@@ -266,12 +276,17 @@ public final class ClusterMap {
     for (int id : change.removedDatasets()) {
       datasetsByName.remove(Objects.requireNonNull(datasets.remove(id)).name());
       origins.onDeleted(id);
+      erasures.remove(id);
     }
     for (Dataset dataset : change.datasets()) {
       datasets.put(dataset.id(), dataset);
       datasetsByName.put(dataset.name(), dataset);
     }
     change.origins().forEach(origins::add);
+    for (Erasures.Edit edit : change.erasures()) {
+      Erasures edited = erasures(edit.dataset()).edited(edit);
+      erasures.compute(edit.dataset(), (_, _) -> edited.demands().isEmpty() ? null : edited);
+    }
     if (!change.tiles().isEmpty() || !change.removedTiles().isEmpty()) {
       tilesChangedAt = changedAt;
     }
@@ -295,6 +310,7 @@ public final class ClusterMap {
         List.of(),
         List.copyOf(tiles.unsettled()),
         List.of(),
-        origins.all());
+        origins.all(),
+        erasures.entrySet().stream().map(own -> own.getValue().image(own.getKey())).toList());
   }
 }

@@ -1,5 +1,6 @@
 package io.gridfold.node.salvage;
 
+import io.gridfold.api.Erasure;
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
 import io.gridfold.consensus.Group;
@@ -12,9 +13,11 @@ import io.gridfold.intake.log.LogScan;
 import io.gridfold.ledger.cut.StoredLedger;
 import io.gridfold.ledger.map.ChunkKey;
 import io.gridfold.ledger.map.Dataset;
+import io.gridfold.ledger.map.Erasures;
 import io.gridfold.node.folder.FolderPart;
 import io.gridfold.node.folder.Identity;
 import io.gridfold.node.folder.Inventory;
+import io.gridfold.reading.ErasureFilter;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.RowsCodec;
@@ -35,6 +38,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -185,8 +189,18 @@ final class ForkSalvage {
    * highest cut that any folder shows.
    */
   Service.Catalog catalog() {
-    return new Service.Catalog(
-        highestCut(), datasets.values().stream().map(Dataset::info).toList());
+    var erasures = new HashMap<String, List<Erasure>>();
+    datasets.forEach((id, dataset) ->
+        erasures.put(
+            dataset.name(),
+            erasuresOf(id).describe().stream().filter(one -> one.liftedCut() == 0).toList()));
+    erasures.values().removeIf(List::isEmpty);
+    return new Service.Catalog(highestCut(), datasets.values().stream().map(Dataset::info).toList())
+        .with(erasures);
+  }
+
+  private Erasures erasuresOf(int dataset) {
+    return longest == null ? Erasures.NONE : longest.map().erasures(dataset);
   }
 
   private long highestCut() {
@@ -310,12 +324,15 @@ final class ForkSalvage {
     private final Dataset dataset;
     private final Consumer<Rows> saved;
     private final @Nullable FirstTags firstTags;
+    private final Erasures erasures;
+    private final Map<List<Erasures.Demand>, ErasureFilter> filters = new HashMap<>();
 
     /** Other horizons may be from before a longer retention, and would drop readings that count. */
     private final boolean current = doubt().isEmpty();
 
     Saver(Dataset dataset, Consumer<Export.Page> pages) {
       this.dataset = dataset;
+      erasures = erasuresOf(dataset.id());
       saved = rows -> pages.accept(new Export.Page(dataset.name(), rows));
       Tags tags = dataset.info().tags();
       firstTags = tags.isEmpty() ? null : new FirstTags(tags, longest);
@@ -323,10 +340,24 @@ final class ForkSalvage {
 
     void saveTile(int id, StoredTile tile, Consumer<Loss> losses) {
       long horizon = current ? dataset.horizonOfTile(id) : 0;
+      ErasureFilter erased = erasedFrom(tile.age().cut());
       FirstTags.Source again =
-          into -> tile.salvage(rows -> into.accept(since(horizon, rows)), _ -> {});
+          into -> tile.salvage(rows -> into.accept(erased.others(since(horizon, rows))), _ -> {});
       Consumer<Rows> into = firstTags == null ? saved : saved.andThen(firstTags.addTile(again));
-      tile.salvage(rows -> into.accept(since(horizon, rows)), losses);
+      tile.salvage(rows -> into.accept(erased.others(since(horizon, rows))), losses);
+    }
+
+    /** Files from after a drop may have corrections, and so may those whose cut is lost. */
+    private ErasureFilter erasedFrom(long filesCut) {
+      return filter(demand -> {
+        long dropCut = erasures.describe(demand).dropCut();
+        return filesCut == 0 ? demand.liftedCut() == 0 : dropCut == 0 || filesCut < dropCut;
+      });
+    }
+
+    private ErasureFilter filter(Predicate<Erasures.Demand> applies) {
+      List<Erasures.Demand> chosen = erasures.demands().stream().filter(applies).toList();
+      return filters.computeIfAbsent(chosen, _ -> erasures.filter(applies));
     }
 
     void saveChunk(Disk disk, LogFile.Place place, Chunk chunk, Consumer<Loss> losses) {
@@ -345,7 +376,8 @@ final class ForkSalvage {
       long horizon = current ? dataset.horizonOfStream(key.stream()) : 0;
       return chunk.parts().stream()
           .filter(part -> part.dataset() == dataset.id())
-          .map(part -> since(horizon, RowsCodec.decode(part.rows())));
+          .map(part -> since(horizon, RowsCodec.decode(part.rows())))
+          .map(filter(demand -> key.stream() < demand.nextStream())::others);
     }
 
     void finish(long pieceBytes) {

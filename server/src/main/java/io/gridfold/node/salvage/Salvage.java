@@ -95,7 +95,9 @@ public final class Salvage {
       cut = Math.max(cut, part.cut());
       part.datasets().forEach(dataset -> datasets.merge(dataset.name(), dataset, Salvage::joined));
     }
-    return new Service.Catalog(cut, List.copyOf(datasets.values()));
+    // One fork's erasures would take readings that another has kept.
+    return new Service.Catalog(cut, List.copyOf(datasets.values()))
+        .with(forks.size() == 1 ? forks.getFirst().catalog().erasures() : Map.of());
   }
 
   /** Fallen horizons and losses are numbered within one fork, and so are left out. */

@@ -151,13 +151,16 @@ public final class Backlog {
   /**
    * Removes the first cuts that have all their slices, up to about {@code maxBytes}. A cut of more
    * than {@code pieceBytes} comes in pieces of about that size, as its slices arrive. Rows that
-   * must be compared wait for each other.
+   * must be compared wait for each other. It takes only cuts before {@code untilCut}.
    */
-  List<Step> take(long maxBytes, long pieceBytes, boolean compared) {
+  List<Step> take(long maxBytes, long pieceBytes, boolean compared, long untilCut) {
     var steps = new ArrayList<Step>();
     long bytes = 0;
     for (Step step;
-        bytes < maxBytes && (step = takeFirst(pieceBytes, compared)) != null;
+        bytes < maxBytes
+            && first() instanceof Need first
+            && first.cut < untilCut
+            && (step = takeFirst(pieceBytes, compared)) != null;
         steps.add(step)) {
       bytes += step.bytes();
     }

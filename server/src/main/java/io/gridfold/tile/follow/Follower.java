@@ -71,6 +71,7 @@ public final class Follower {
 
   public final TileStore store;
   public final Backlog backlog = new Backlog();
+  public final NextDrop drop;
   public final Consumer<DamagedFileException> onDamage;
 
   private final Context context;
@@ -127,6 +128,7 @@ public final class Follower {
     List<CutLog.Cut> buffered = context.cuts().after(0);
     joinedAtMillis = buffered.isEmpty() ? 0 : buffered.getLast().atMillis();
     gaps = context.map().gaps();
+    drop = new NextDrop(context, tile, baseCut);
     foldAskedAtNanos = context.nowNanos();
     dirtySinceNanos = context.nowNanos();
     lastTouch = baseCut;
@@ -141,10 +143,7 @@ public final class Follower {
       return;
     }
     beganAtCut = Math.min(beganAtCut, cut);
-    if (!isDirty()) {
-      cleanThrough = cut - 1;
-      dirtySinceNanos = context.nowNanos();
-    }
+    onTouch(cut);
     if (unlistedCut == NONE && !mayList(cut)) {
       setUnlisted(cut);
       unlistedAtNanos = context.nowNanos();
@@ -152,6 +151,13 @@ public final class Follower {
     lastTouch = countsAt;
     if (unlistedCut == NONE) {
       list(cut, chunk, context.nowNanos());
+    }
+  }
+
+  private void onTouch(long cut) {
+    if (!isDirty()) {
+      cleanThrough = cut - 1;
+      dirtySinceNanos = context.nowNanos();
     }
   }
 
@@ -196,14 +202,34 @@ public final class Follower {
     setUnlisted(NONE);
   }
 
-  /** The first cut that it has yet to take from the buffer, if any. */
+  /** The first cut that it has yet to take, if any. */
   public long firstNeededCut() {
+    return Math.min(firstChunksCut(), drop.cut());
+  }
+
+  /** Whether it has yet to drop erased readings, at a cut that the view has. */
+  public boolean mustDrop() {
+    return drop.cut() != NONE;
+  }
+
+  /** Whether its store has yet to sort, and has been given all that it will have to set apart. */
+  public boolean maySort() {
+    return drop.pass() != null
+        && !drop.isSorted()
+        && (hasReached(drop.sortCut()) || (applying == null && isAtDrop()));
+  }
+
+  private boolean isAtDrop() {
+    return mustDrop() && drop.cut() <= firstChunksCut();
+  }
+
+  private long firstChunksCut() {
     return backlog.first() instanceof Backlog.Need first ? first.cut : unlistedCut;
   }
 
   /** The next cut, if it needs a chunk that no running node has. Otherwise 0. */
   public long stalledAt() {
-    return backlog.firstCutLacks(context.map().gaps().missing()) ? firstNeededCut() : 0;
+    return backlog.firstCutLacks(context.map().gaps().missing()) ? firstChunksCut() : 0;
   }
 
   /** The last cut that this has heard of, among those that touch the tile. */
@@ -244,6 +270,9 @@ public final class Follower {
   /** How long the oldest cut that is not applied has waited. */
   public long behindNanos() {
     Backlog.Need first = backlog.first();
+    if (applying == null && isAtDrop()) {
+      return context.nowNanos() - drop.seenAtNanos();
+    }
     return applying != null
         ? context.nowNanos() - applying.seenAtNanos()
         : first == null ? 0 : context.nowNanos() - first.seenAtNanos;
@@ -275,6 +304,7 @@ public final class Follower {
         && !store.hasLooseRows()
         && applying == null
         && backlog.isEmpty()
+        && !mustDrop()
         && versions.isSingle()
         && mergeLag.isEmpty()
         && hasCaughtUp();
@@ -309,7 +339,7 @@ public final class Follower {
 
   /** Whether it will free some of its slices without being given another. */
   public boolean canGoOn() {
-    return applying != null || backlog.isReady(pieceBytes(), !tags().isEmpty());
+    return applying != null || (!isAtDrop() && backlog.isReady(pieceBytes(), !tags().isEmpty()));
   }
 
   /** A large cut's spills make nothing durable, so a checkpoint must come before the next cut. */
@@ -386,8 +416,12 @@ public final class Follower {
     }
     int listed = backlog.size();
     Tags tags = tags();
+    boolean drops = isAtDrop() && drop.isSorted();
     List<Backlog.Step> steps =
-        backlog.take(context.tuning().pageBytes() / 4, pieceBytes(), !tags.isEmpty());
+        drops
+            ? List.of(takeDrop())
+            : backlog.take(
+                context.tuning().pageBytes() / 4, pieceBytes(), !tags.isEmpty(), drop.cut());
     if (!steps.isEmpty()) {
       host.backlogRoom.add(backlog.size() - listed);
       listMore();
@@ -397,17 +431,29 @@ public final class Follower {
       host.adding().accept(this);
       if (!hasCaughtUp()) {
         Executor pool = isUrgent() ? context.env().foreground() : context.env().catchUp();
-        context.loop().offload(pool, () -> write(steps, tags), this::onWritten);
+        context.loop().offload(pool, () -> write(drops, steps, tags), this::onWritten);
         return;
       }
       host.bundler()
           .offload(
               addingBytes,
               () -> {
-                Result result = write(steps, tags);
+                Result result = write(drops, steps, tags);
                 return () -> onWritten(result);
               });
     }
+  }
+
+  /** It comes before its cut's chunks, since after an accepted loss those may be corrections. */
+  private Backlog.Step takeDrop() {
+    long cut = drop.cut();
+    long seenAtNanos = drop.seenAtNanos();
+    drop.onTaken();
+    onTouch(cut);
+    lastTouch = Math.max(lastTouch, cut);
+    // Only a checkpoint deletes the files.
+    dirtySinceNanos = context.nowNanos() - context.tuning().checkpointNanos();
+    return new Backlog.Step(cut, seenAtNanos, List.of(), firstNeededCut() > cut, 0, 1);
   }
 
   /** Applies no more, closes the store, and then runs the task. */
@@ -448,9 +494,12 @@ public final class Follower {
     return lowest.batches(store.batchRows());
   }
 
-  private Result write(List<Backlog.Step> steps, Tags tags) {
+  private Result write(boolean drops, List<Backlog.Step> steps, Tags tags) {
     var applied = new ArrayList<Applied>(steps.size());
     try {
+      if (drops) {
+        store.dropSorted();
+      }
       for (Backlog.Step step : steps) {
         Turn.giveWay();
         List<Rows> batches = decode(step, tags);

@@ -109,6 +109,10 @@ final class ScanPins {
     return pin;
   }
 
+  long oldestCut() {
+    return pins.keySet().stream().mapToLong(Key::cut).min().orElse(Long.MAX_VALUE);
+  }
+
   void leave(Pin pin) {
     if (--pin.readers == 0) {
       release(pin);

@@ -100,6 +100,11 @@ public final class Scans {
     reads = new Leases<>(context.loop(), 30 * Tuning.SECONDS, this::letGo);
   }
 
+  /** The lowest cut at which a scan holds a version, or the highest number. */
+  public long oldestCut() {
+    return pins.oldestCut();
+  }
+
   /** Deletes what a crash has left. */
   public void start() {
     context.env().io().execute(() -> context.env().disk().deleteIfRoom(SpilledVersion.FILE));

@@ -208,7 +208,7 @@ class ScopeTest {
       node.server.use(tokens(options));
       for (Route route : routes) {
         if (route.right() != null && !route.takesNarrowed()) {
-          String path = route.path().replace("{name}", "speed");
+          String path = route.path().replace("{name}", "speed").replace("{id}", "x");
           node.send(route.method().name(), path, "", as("city")).refused(403, "this needs");
         }
       }

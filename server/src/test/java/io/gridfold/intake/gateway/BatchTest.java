@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.gridfold.admission.Flow;
 import io.gridfold.intake.Chunk;
+import io.gridfold.ledger.map.Erasures;
 import io.gridfold.ledger.map.Shape;
 import io.gridfold.ledger.map.Tiling;
 import io.gridfold.reading.Box;
@@ -30,7 +31,7 @@ class BatchTest {
     }
     var write = new Write(FLOW, rows.build(), 0, 0, new CompletableFuture<>());
     var tiling = new Tiling(List.of(new Shape(1, 7, 1, Box.ALL)));
-    Chunk chunk = Batch.of(7, List.of(write), tiling, 2, false).requests();
+    Chunk chunk = Batch.of(7, List.of(write), tiling, Erasures.NONE, 2, false).requests();
 
     assertEquals(List.of(PART, PART, PART, PART, 1), sizes(decode(chunk, 1)));
     assertEquals(List.of(2 * PART, 2 * PART, 1), sizes(decode(chunk, 2 * PART)));
@@ -55,7 +56,8 @@ class BatchTest {
     }
     var write = new Write(FLOW, rows.build(), 0, 0, new CompletableFuture<>());
     List<Rows> parts =
-        decode(Batch.of(7, List.of(write), new Tiling(shapes), 0, false).requests(), 1);
+        decode(
+            Batch.of(7, List.of(write), new Tiling(shapes), Erasures.NONE, 0, false).requests(), 1);
 
     assertEquals(List.of(4_096, 1, 4_096, 7 * small - 4_096), sizes(parts));
     assertEquals(

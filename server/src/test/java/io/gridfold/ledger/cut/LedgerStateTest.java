@@ -93,7 +93,7 @@ class LedgerStateTest {
                 List.of(),
                 new Change(
                     cut, header, List.of(), List.of(), streams, List.of(), List.of(), tiles,
-                    List.of(), List.of()))
+                    List.of(), List.of(), List.of()))
             .encode());
   }
 

@@ -75,7 +75,7 @@ class BacklogTest {
   }
 
   private List<String> takePieces(long pieceBytes, boolean compared) {
-    return backlog.take(1_000, pieceBytes, compared).stream()
+    return backlog.take(1_000, pieceBytes, compared, Long.MAX_VALUE).stream()
         .map(step -> step.bytes() + " " + step.ends())
         .toList();
   }
@@ -100,7 +100,7 @@ class BacklogTest {
   }
 
   private List<String> take(long bytes) {
-    return backlog.take(bytes, 1_000, false).stream()
+    return backlog.take(bytes, 1_000, false, Long.MAX_VALUE).stream()
         .map(step ->
             "cut "
                 + step.cut()

@@ -44,6 +44,12 @@ public enum Invariant {
    * A horizon moves only as its retention allows, and drops or refuses exactly the earlier rows.
    */
   RETENTION_IS_KEPT,
+  /**
+   * An erasure refuses exactly its matches, and they leave every answer at one cut and every file
+   * once it is done.
+   */
+  ERASED_STAYS_ERASED,
+
   /** Every request on a running node ends within 5 seconds, with an answer or a refusal. */
   ENDS_IN_TIME,
   /** Under more load than a tile can take, its lag is bounded and a new layer takes over. */

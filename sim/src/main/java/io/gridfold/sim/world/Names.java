@@ -64,10 +64,14 @@ final class Names {
 
   /** Gives the file a name, in place of its old one if it has any. */
   void link(@Nullable String oldPath, String path, SimFile file) {
+    addFoldersOf(path);
+    change(new Change(oldPath, path, file, null));
+  }
+
+  private void addFoldersOf(String path) {
     for (String folder = parent(path); !folder.isEmpty(); folder = parent(folder)) {
       folders.add(folder);
     }
-    change(new Change(oldPath, path, file, null));
   }
 
   void delete(String path) {
@@ -148,6 +152,8 @@ final class Names {
     unsynced.clear();
     visible.clear();
     visible.putAll(durable);
+    // A file whose deletion is undone comes back with its folders.
+    visible.keySet().forEach(this::addFoldersOf);
   }
 
   /** Makes these the only files, durably. */

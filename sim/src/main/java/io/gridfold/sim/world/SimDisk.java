@@ -1,5 +1,7 @@
 package io.gridfold.sim.world;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.UnusableFolderException;
@@ -110,6 +112,12 @@ public final class SimDisk {
   /** Every file's path, sorted. */
   public List<String> paths() {
     return List.copyOf(names.visible.keySet());
+  }
+
+  /** Whether a file has a text, as a process would read it. */
+  public boolean holds(String path, String text) {
+    return names.visible.get(path) instanceof SimFile file
+        && new String(file.read(0, file.length()), ISO_8859_1).contains(text);
   }
 
   /** A file's length, or 0 if there is none. */

@@ -1,0 +1,49 @@
+package io.gridfold.cli.repository;
+
+import io.gridfold.api.Erasure;
+import io.gridfold.reading.ErasureFilter;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Which readings of a repository's objects some erasures have taken. An object that was fetched
+ * before a drop may have them, and one that was fetched later has only corrections. One thread uses
+ * it.
+ */
+public final class ErasedReadings {
+  private record Fetch(String series, long cut) {}
+
+  private final Map<SavedErasure, Erasure> erasures = new LinkedHashMap<>();
+  private final Map<Fetch, ErasureFilter> byFetch = new HashMap<>();
+  private final Map<List<Erasure>, ErasureFilter> byErasures = new HashMap<>();
+
+  public ErasedReadings(List<SavedErasure> saved) {
+    saved.forEach(one -> erasures.put(one, Erasure.parse(one.text())));
+  }
+
+  public ErasureFilter in(Series series, HourObject object) {
+    return byFetch.computeIfAbsent(
+        new Fetch(series.id(), object.cut()),
+        _ -> byErasures.computeIfAbsent(taking(series, object.cut()), Erasure::filterOf));
+  }
+
+  private List<Erasure> taking(Series series, long cut) {
+    return reaching(series)
+        .filter(one ->
+            series.source().id() < one.getKey().datasetId() || !one.getValue().isDroppedAt(cut))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Those that a dataset gets which is restored from a series. */
+  public Stream<Erasure> standingFor(Series series) {
+    return reaching(series).map(Map.Entry::getValue).filter(one -> one.liftedCut() == 0);
+  }
+
+  private Stream<Map.Entry<SavedErasure, Erasure>> reaching(Series series) {
+    return erasures.entrySet().stream().filter(one -> one.getKey().reaches(series));
+  }
+}

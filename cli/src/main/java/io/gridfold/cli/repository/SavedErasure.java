@@ -1,0 +1,57 @@
+package io.gridfold.cli.repository;
+
+import io.gridfold.api.Erasure;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/**
+ * An erasure that a backup has seen. Every later manifest has it, even once its dataset is gone,
+ * since the earlier backups still need it.
+ *
+ * @param text as {@link Erasure#text} gives it
+ * @param rewritten whether no object of any kept backup has its readings
+ */
+public record SavedErasure(String dataset, int datasetId, String text, boolean rewritten) {
+  /** The last backup's, brought up to a later state of its history. */
+  static List<SavedErasure> continued(Manifest last, ClusterState state) {
+    var all = new ArrayList<SavedErasure>();
+    var current = new LinkedHashMap<Long, SavedErasure>();
+    for (var dataset : state.catalog.datasets()) {
+      for (Erasure one : state.catalog.erasures(dataset.name())) {
+        current.put(
+            one.cut(), new SavedErasure(dataset.name(), state.idOf(dataset), one.text(), false));
+      }
+    }
+    for (SavedErasure saved : last.erasures()) {
+      Erasure before = Erasure.parse(saved.text);
+      if (current.remove(before.cut()) instanceof SavedErasure now) {
+        all.add(saved.with(now.text));
+      } else if (state.catalog.ids().containsValue(saved.datasetId) && before.liftedCut() == 0) {
+        // The cluster has forgotten it, and so may have taken corrections since.
+        long since = last.cut() + 1;
+        long dropCut = before.dropCut() > 0 ? before.dropCut() : since;
+        var lifted = new Erasure(before.name(), before.rule(), before.cut(), dropCut, since, since);
+        all.add(saved.with(lifted.text()));
+      } else {
+        all.add(saved);
+      }
+    }
+    all.addAll(current.values());
+    return all;
+  }
+
+  private SavedErasure with(String newText) {
+    return new SavedErasure(dataset, datasetId, newText, rewritten);
+  }
+
+  /** Until its drop, the next backup may fetch more of its readings. */
+  SavedErasure afterRewriting() {
+    return new SavedErasure(dataset, datasetId, text, Erasure.parse(text).dropCut() > 0);
+  }
+
+  /** Whether it is of that series' dataset, or of a later one with its name. */
+  boolean reaches(Series series) {
+    return series.name().equals(dataset) && series.source().id() <= datasetId;
+  }
+}

@@ -1,0 +1,181 @@
+package io.gridfold.cli.repository;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.Erasure;
+import io.gridfold.cli.repository.MadeUpCluster.Reading;
+import io.gridfold.reading.Rows;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * No restore loads an erased reading or lacks another, and a rewriting leaves none in an object.
+ */
+class ErasedBackupsTest extends BackupRig {
+  private static final String NAME = "speed";
+  private static final int SEEDS = Integer.getInteger("backup.seeds", 150);
+
+  /** What each backup must give, by its number. */
+  private final Map<Integer, Set<Reading>> expected = new HashMap<>();
+
+  /** The cuts of the erasures that some backup has seen. */
+  private final Set<Long> known = new HashSet<>();
+
+  private Set<Reading> read(List<Series> all, ErasedReadings erased) throws IOException {
+    var found = new HashSet<Reading>();
+    for (Series series : all) {
+      for (HourObject object : series.objects()) {
+        new ObjectReader(new Repository(store), List.of(object))
+            .next(saved -> {
+              Rows rows = erased.in(series, object).others(saved);
+              IntStream.range(0, rows.size())
+                  .forEach(row ->
+                      found.add(new Reading(NAME, rows.timeMillis()[row], rows.valueE6()[row])));
+            });
+      }
+    }
+    return found;
+  }
+
+  /** A backup that was killed while it cleaned up counts too. */
+  private void noteBackup() throws IOException {
+    int number = new Repository(store).newestBackup();
+    if (number > 0 && !expected.containsKey(number)) {
+      var held = new HashSet<>(cluster.readings().keySet());
+      for (Erasure erasure : cluster.catalog().erasures(NAME)) {
+        held.removeIf(one -> erasure.dropCut() == 0 && MadeUpCluster.matches(erasure, one));
+        if (known.add(erasure.cut())) {
+          expected
+              .values()
+              .forEach(old -> old.removeIf(one -> MadeUpCluster.matches(erasure, one)));
+        }
+      }
+      expected.put(number, held);
+    }
+  }
+
+  private void checkRestores(boolean rewritten) throws IOException {
+    var repository = new Repository(store);
+    var needed = new HashSet<String>();
+    for (int number : repository.backups()) {
+      Manifest backup = repository.findByNumber(number);
+      var erased = new ErasedReadings(rewritten ? List.of() : backup.erasures());
+      assertEquals(expected.get(number), read(living(backup), erased), "backup " + number);
+      backup.objects().forEach(object -> needed.add(object.key()));
+    }
+    if (rewritten) {
+      assertEquals(needed, Set.copyOf(store.keys("readings/")));
+    }
+  }
+
+  @Test
+  void everyKeptBackupHasJustWhatNoKnownErasureHasTaken() throws IOException {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      store = new MemoryStore();
+      cluster = new MadeUpCluster();
+      expected.clear();
+      known.clear();
+      var random = new Random(seed);
+      var sent = new ArrayList<>(List.of(cluster.write(NAME, 0)));
+      for (int step = 0; step < 60; step++) {
+        step(random, sent);
+      }
+    }
+  }
+
+  private void step(Random random, List<Reading> sent) throws IOException {
+    Reading earlier = sent.get(random.nextInt(sent.size()));
+    List<Erasure> erasures = cluster.catalog().erasures(NAME);
+    switch (random.nextInt(12)) {
+      case 0, 1, 2, 3 -> sent.add(cluster.write(NAME, random.nextInt(3)));
+      case 4, 5 -> cluster.store(earlier, 0);
+      case 6 -> cluster.erase(NAME, earlier.value(), earlier.value() + random.nextInt(20));
+      case 7, 8 -> {
+        // A cluster forgets one only after a month, in which a backup is taken to have run.
+        erasures.stream()
+            .filter(one -> one.liftedCut() == 0 || known.contains(one.cut()))
+            .skip(random.nextInt(2))
+            .limit(1)
+            .forEach(one -> cluster.advance(NAME, one.name()));
+      }
+      case 9 -> {
+        backUp(0);
+        noteBackup();
+        checkRestores(false);
+      }
+      case 10 -> {
+        assertTrue(rewrite(0));
+        noteBackup();
+        checkRestores(true);
+      }
+      default -> {
+        killRewriting(random.nextInt(25));
+        noteBackup();
+        checkRestores(false);
+        // What the killed run has fetched is topped up before the cluster goes on.
+        backUp(0);
+        noteBackup();
+      }
+    }
+  }
+
+  private void killRewriting(int changes) {
+    var left = new AtomicInteger(changes);
+    store.fault =
+        (verb, _) -> {
+          if ((verb.equals("write") || verb.equals("delete")) && left.decrementAndGet() < 0) {
+            throw new IOException("killed");
+          }
+        };
+    try {
+      var _ = rewrite(0);
+    } catch (IOException _) {
+      // It may also have ended first.
+    }
+    store.fault = MemoryStore.Fault.NONE;
+  }
+
+  @Test
+  void anErasureReachesOlderSeriesOfItsNameButNoLaterOne() throws IOException {
+    Reading erased = cluster.write(NAME, 1);
+    Reading other = cluster.write(NAME, 1);
+    backUp(400);
+    cluster.delete(NAME);
+    cluster.advance(NAME, cluster.erase(NAME, erased.value(), erased.value()));
+    backUp(400);
+    cluster.delete(NAME);
+    backUp(400);
+    assertEquals(Set.of(other), read(newest().series(), new ErasedReadings(newest().erasures())));
+    cluster.store(erased, 0);
+    assertTrue(rewrite(400));
+    var none = new ErasedReadings(List.of());
+    assertEquals(Set.of(erased), read(living(newest()), new ErasedReadings(newest().erasures())));
+    assertEquals(Set.of(other), read(new Repository(store).findByNumber(1).series(), none));
+  }
+
+  @Test
+  void aDamagedObjectIsNamedAndTheNextRunTriesAgain() throws IOException {
+    Reading erased = cluster.write(NAME, 1);
+    Reading other = cluster.write(NAME, 1);
+    backUp(0);
+    cluster.advance(NAME, cluster.erase(NAME, erased.value(), erased.value()));
+    String key = store.keys("readings/").getFirst();
+    store.flip(key);
+    assertFalse(rewrite(0));
+    store.flip(key);
+    assertTrue(rewrite(0));
+    assertEquals(Set.of(other), read(newest().series(), new ErasedReadings(List.of())));
+    assertFalse(store.objects.containsKey(key));
+  }
+}
