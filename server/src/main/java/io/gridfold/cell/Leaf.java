@@ -220,12 +220,31 @@ final class Leaf {
     return block;
   }
 
-  /** Every row's field, valid until this column is next decoded. */
-  long[] decode(int column) {
+  private long[] roomFor(int column) {
     if (numbers[column].length < 64 * strips) {
       numbers[column] = new long[64 * strips];
     }
-    long[] fields = numbers[column];
+    return numbers[column];
+  }
+
+  /** The same as below for a coordinate, the value or the tags, but only right for listed rows. */
+  long[] decode(int column, int[] listed, int count) {
+    // One row by itself costs as much as about eight of a whole column.
+    if (8 * count > rows || column == ordered || bits[column] == 0) {
+      return decode(column);
+    }
+    long[] fields = roomFor(column);
+    long step = column == VALUE ? valueStep() : 1;
+    for (int i = 0; i < count; i++) {
+      fields[listed[i]] =
+          bases[column] + step * Planes.get(planes(column), strips, bits[column], listed[i]);
+    }
+    return fields;
+  }
+
+  /** Every row's field, valid until this column is next decoded. */
+  long[] decode(int column) {
+    long[] fields = roomFor(column);
     if (column == SENSOR && packedSensors) {
       SensorCodes.unpack(planes(SENSOR), rows, bits[SENSOR], fields);
       sensorsDecoded = true;

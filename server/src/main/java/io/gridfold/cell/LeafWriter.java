@@ -9,6 +9,8 @@ import java.util.Arrays;
 
 /** Writes what {@link Leaf} reads. One thread uses it. */
 final class LeafWriter {
+  final RunZones.Writer zones;
+
   private final UnpackedRows draft;
   private final Image.Writer out;
   private final int sensorBits;
@@ -26,6 +28,7 @@ final class LeafWriter {
   LeafWriter(UnpackedRows draft, Image.Writer out, int leafRows) {
     this.draft = draft;
     this.out = out;
+    zones = new RunZones.Writer(draft);
     sensorBits = Dictionary.codeBits(draft.sensors().size());
     fields = new long[Leaf.COLUMNS][leafRows];
     hashes = new int[leafRows];
@@ -45,6 +48,7 @@ final class LeafWriter {
     int valueBits = allButSensors(order, rows, summary);
     column(Leaf.SENSOR, order, rows, 0, (1L << sensorBits) - 1, Step.ONE);
     tagsAndLayers(order, rows);
+    zones.addLeaf(offset, fields[Leaf.SENSOR], rows);
     siblings.addLeaf(summary, offset, valueBits);
   }
 
@@ -59,6 +63,7 @@ final class LeafWriter {
     int sensorWords = codes.pack(inOrder(Leaf.SENSOR, order, rows), rows, planes);
     out.block(planes, sensorWords);
     tagsAndLayers(order, rows);
+    zones.addLeaf(offset, fields[Leaf.SENSOR], rows);
     siblings.addOldLeaf(summary, offset, valueBits, sensorWords);
   }
 

@@ -79,7 +79,7 @@ public final class PeriodBuilder {
     addTree(until, draft.size(), slabs);
     addPeriod(from, until, slices, slabs);
     addTree(0, from, slabs);
-    return Run.finish(out, slabs, draft);
+    return Run.finish(out, slabs, draft, leaves.zones);
   }
 
   private void addPeriod(int from, int until, int sliceCount, Cells slabs) {

@@ -58,7 +58,7 @@ public final class RunBuilder {
     int count = shape.slabs(until - from, splitter.spanMillis(from, until));
     addSlabs(from, until, Math.min(count, MAX_SLABS - 1 - slabs.size()), slabs);
     addSlabs(until, draft.size(), 1, slabs);
-    Run run = Run.finish(out, slabs, draft);
+    Run run = Run.finish(out, slabs, draft, leaves.zones);
     run.setFilter(filter);
     return run;
   }

@@ -1,11 +1,13 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
-import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Scan;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.reading.StoredRows;
+import io.gridfold.walk.RowFilter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -25,46 +27,58 @@ final class RunScan {
   /** Null if it wants every sensor. */
   private final @Nullable BitSet wantedCodes;
 
-  RunScan(Dictionary sensors, long[] layerCuts, Box box, Scan scan) {
-    this.sensors = sensors;
-    this.layerCuts = layerCuts;
+  /** The rows of the leaf in hand that are wanted. */
+  private int[] wanted = {};
+
+  private RunScan(Run run, Box box, Scan scan, @Nullable BitSet wantedCodes) {
+    sensors = run.sensors();
+    layerCuts = run.layerTable();
     this.box = box;
     this.scan = scan;
-    sensors.announce();
-    wantedCodes = scan.sensorBytes() instanceof byte[] id ? codesOf(sensors, id) : null;
+    this.wantedCodes = wantedCodes;
   }
 
-  private static BitSet codesOf(Dictionary sensors, byte[] wanted) {
-    var codes = new BitSet();
-    UnpackedRows.Ids ids = sensors.inOrder();
-    byte[] id = new byte[Rows.MAX_SENSOR_BYTES];
-    for (int code = 0; code < sensors.size(); code++) {
-      if (Arrays.equals(id, 0, ids.read(code, id, 0), wanted, 0, wanted.length)) {
-        codes.set(code);
-      }
+  /** The filter is the scan's. It only spares leaves: the rows are yet to be put to it. */
+  static Iterator<StoredRows> of(Run run, Box box, Scan scan, RowFilter filter) {
+    RunZones zones = null;
+    BitSet codes = null;
+    if (!(filter.sensors() instanceof SensorSet chosen)) {
+      run.sensors().announce();
+    } else if (run.hasZones()) {
+      zones = new RunZones(run.sensors(), chosen);
+      codes = zones.codes;
+    } else {
+      codes = SensorIndex.search(chosen, run.sensorCount(), run.sensors().inOrder());
     }
-    return codes;
-  }
-
-  Iterator<StoredRows> of(Leaves leaves) {
-    if (wantedCodes != null && wantedCodes.isEmpty()) {
+    if (codes != null && codes.isEmpty()) {
       return Collections.emptyIterator();
     }
-    return Stream.generate(leaves::next)
+    var rows = new RunScan(run, box, scan, codes);
+    return Stream.generate(new Leaves(run, box, filter, zones)::next)
         .takeWhile(Objects::nonNull)
-        .map(leaf -> rowsIn(Objects.requireNonNull(leaf)))
+        .map(leaf -> rows.rowsIn(Objects.requireNonNull(leaf)))
         .iterator();
   }
 
   private StoredRows rowsIn(Leaf leaf) {
-    long[] times = leaf.decode(Leaf.TIME);
     long[] codes = leaf.decode(Leaf.SENSOR);
-    long[] layers = leaf.decode(Leaf.LAYER);
-    int[] wanted = new int[leaf.rows()];
-    int count = 0;
+    Work.SENSOR_DECODED.count(leaf.rows());
+    int listed = 0;
     for (int row = 0; row < leaf.rows(); row++) {
-      if ((wantedCodes == null || wantedCodes.get((int) codes[row]))
-          && layerCuts[(int) layers[row]] > scan.sinceCut()
+      if (wantedCodes == null || wantedCodes.get((int) codes[row])) {
+        wanted = listed < wanted.length ? wanted : Arrays.copyOf(wanted, leaf.rows());
+        wanted[listed++] = row;
+      }
+    }
+    if (listed == 0) {
+      return StoredRows.NONE;
+    }
+    long[] times = leaf.decode(Leaf.TIME);
+    long[] layers = leaf.decode(Leaf.LAYER);
+    int count = 0;
+    for (int i = 0; i < listed; i++) {
+      int row = wanted[i];
+      if (layerCuts[(int) layers[row]] > scan.sinceCut()
           && times[row] >= box.fromMillis()
           && times[row] < box.untilMillis()
           && scan.takesTime(times[row])) {
@@ -74,10 +88,10 @@ final class RunScan {
     if (count == 0) {
       return StoredRows.NONE;
     }
-    long[] lons = leaf.decode(Leaf.LON);
-    long[] values = leaf.decode(Leaf.VALUE);
-    long[] lats = leaf.decode(Leaf.LAT);
-    long[] tags = leaf.decode(Leaf.TAG);
+    long[] lons = leaf.decode(Leaf.LON, wanted, count);
+    long[] values = leaf.decode(Leaf.VALUE, wanted, count);
+    long[] lats = leaf.decode(Leaf.LAT, wanted, count);
+    long[] tags = leaf.decode(Leaf.TAG, wanted, count);
     var found = new RowsBuilder(count);
     var cuts = new Cuts.Builder();
     for (int i = 0; i < count; i++) {

@@ -3,6 +3,10 @@ package io.gridfold.cell;
 import io.gridfold.env.Turn;
 import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.Scan;
+import io.gridfold.reading.SensorSet;
+import io.gridfold.reading.StoredRows;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Digest;
 import io.gridfold.walk.Cell;
@@ -10,8 +14,10 @@ import io.gridfold.walk.Column;
 import io.gridfold.walk.PlainBox;
 import io.gridfold.walk.Walk;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +84,7 @@ public final class Search {
       return;
     }
     switch (part) {
+      case Run run when walk.filter().sensors() instanceof SensorSet chosen -> addRows(run, chosen);
       case Run run -> addRoots(run, run.slabs(), 0, places);
       case Tail tail -> {
         if (known != null && walk.readsOnly(TailCells.COLUMNS)) {
@@ -86,6 +93,16 @@ public final class Search {
           tail.offer(0, walk);
         }
       }
+    }
+  }
+
+  /** A scan finds some sensors' rows, and reads few others. */
+  private void addRows(Run run, SensorSet chosen) {
+    Iterator<StoredRows> leaves = run.scan(walk.box(), Scan.of(chosen));
+    while (leaves.hasNext()) {
+      Rows rows = leaves.next().rows();
+      walk.scan(rows, IntStream.range(0, rows.size()).toArray(), rows.size());
+      Turn.giveWay();
     }
   }
 

@@ -110,7 +110,7 @@ public final class HotMemory {
   public HotMemory(Executor background, long mostPoolBytes, long mostHeapBytes, Meters meters) {
     this.background = background;
     this.mostHeapBytes = mostHeapBytes;
-    pool = new BlockPool(mostPoolBytes, mostHeapBytes / 8);
+    pool = new BlockPool(mostPoolBytes);
     usableBytes = pool.capacityBytes;
     counters =
         new Counters(

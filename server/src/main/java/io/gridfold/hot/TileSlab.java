@@ -1,7 +1,6 @@
 package io.gridfold.hot;
 
 import io.gridfold.hot.search.SearchScratch;
-import io.gridfold.hot.stored.OneSensorsRows;
 import io.gridfold.hot.stored.ScannedRows;
 import io.gridfold.hot.stored.SlabScan;
 import io.gridfold.hot.stored.SlabVersion;
@@ -25,11 +24,7 @@ public final class TileSlab {
     /** Its rows in a box that a scan may want, in small batches. */
     Iterator<StoredRows> scan(Box box, Scan scan, int batchRows) {
       SlabScan columns = rows.columns(box.intersect(cuts.since(scan.sinceCut())), batchRows);
-      return StoredRows.of(
-          scan.sensorBytes() instanceof byte[] sensor
-              ? new OneSensorsRows(columns, sensor)
-              : new ScannedRows(columns),
-          cuts::label);
+      return StoredRows.of(new ScannedRows(columns.of(scan.sensors())), cuts::label);
     }
 
     public boolean isAllInFiles() {

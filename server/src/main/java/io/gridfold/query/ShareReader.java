@@ -130,7 +130,7 @@ final class ShareReader {
 
   /** Sections cut through leaves, so they are larger where few rows or none are remembered. */
   private long sectionRows() {
-    int factor = scan.sensor() != null ? 64 : scan.mayRepeat() ? 8 : 1;
+    int factor = scan.sensors() != null ? 64 : scan.mayRepeat() ? 8 : 1;
     // Each ends a page, so none is smaller than a few.
     long rows =
         Math.max(

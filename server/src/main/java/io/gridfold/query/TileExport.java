@@ -162,7 +162,7 @@ final class TileExport implements Export, ShareReader.Listener {
     if (!awaited.isDone() && !ready.isEmpty()) {
       awaited.complete(Optional.of(ready.remove()));
     }
-    int width = scan.mayRepeat() || scan.sensor() != null ? MOST_READERS : 1;
+    int width = scan.mayRepeat() || scan.sensors() != null ? MOST_READERS : 1;
     if (awaited.isDone() && ready.size() >= width - 1) {
       return;
     }

@@ -1,7 +1,5 @@
 package io.gridfold.reading;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,26 +9,29 @@ import org.jspecify.annotations.Nullable;
  * @param sinceCut it gets every reading that was first stored after this cut, and perhaps older
  *     ones
  * @param hours null unless it is a part of a backup
- * @param sensor null for all of them
  */
-public record Scan(
-    Selection selection, long sinceCut, @Nullable Hours hours, @Nullable String sensor) {
+public record Scan(Selection selection, long sinceCut, @Nullable Hours hours) {
   public static final Scan ALL = of(Selection.ALL);
 
   public static Scan of(Selection selection) {
-    return new Scan(selection, Cuts.EVER, null, null);
+    return new Scan(selection, Cuts.EVER, null);
+  }
+
+  public static Scan of(SensorSet sensors) {
+    return of(Selection.ALL.ofSensors(sensors));
   }
 
   public Scan since(long cut) {
-    return new Scan(selection, cut, hours, sensor);
+    return new Scan(selection, cut, hours);
   }
 
   public Scan during(@Nullable Hours part) {
-    return new Scan(selection, sinceCut, part, sensor);
+    return new Scan(selection, sinceCut, part);
   }
 
-  public Scan ofSensor(@Nullable String id) {
-    return new Scan(selection, sinceCut, hours, id);
+  /** Null for all of them. */
+  public @Nullable SensorSet sensors() {
+    return selection.sensors();
   }
 
   /** Whether its reader takes a reading twice, as a backup in a repository does. */
@@ -40,10 +41,5 @@ public record Scan(
 
   public boolean takesTime(long timeMillis) {
     return hours == null || hours.contain(timeMillis);
-  }
-
-  /** Its sensor as {@link Rows} hold it. */
-  public byte @Nullable [] sensorBytes() {
-    return sensor == null ? null : sensor.getBytes(UTF_8);
   }
 }

@@ -3,6 +3,7 @@ package io.gridfold.reading;
 import io.gridfold.region.Extent;
 import io.gridfold.region.Region;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of a box's readings a question is about, as it travels. A store turns it into a {@code
@@ -13,9 +14,15 @@ import java.util.List;
  * @param maxE6 the greatest
  * @param where the tags that count
  * @param wheresOfRegions for each region, the tags that count there besides; or empty
+ * @param sensors null for all of them
  */
 public record Selection(
-    List<Region> regions, long minE6, long maxE6, Where where, List<Where> wheresOfRegions) {
+    List<Region> regions,
+    long minE6,
+    long maxE6,
+    Where where,
+    List<Where> wheresOfRegions,
+    @Nullable SensorSet sensors) {
   /** A search keeps a bit for each region. */
   public static final int MAX_REGIONS = Long.SIZE;
 
@@ -29,7 +36,7 @@ public record Selection(
   }
 
   public Selection(List<Region> regions, long minE6, long maxE6) {
-    this(regions, minE6, maxE6, Where.ALL, List.of());
+    this(regions, minE6, maxE6, Where.ALL, List.of(), null);
   }
 
   /** How many answers it gives for each bucket. */
@@ -51,11 +58,15 @@ public record Selection(
   }
 
   public Selection in(List<Region> newRegions, List<Where> theirWheres) {
-    return new Selection(newRegions, minE6, maxE6, where, theirWheres);
+    return new Selection(newRegions, minE6, maxE6, where, theirWheres, sensors);
   }
 
   public Selection tagged(Where newWhere) {
-    return new Selection(regions, minE6, maxE6, newWhere, wheresOfRegions);
+    return new Selection(regions, minE6, maxE6, newWhere, wheresOfRegions, sensors);
+  }
+
+  public Selection ofSensors(@Nullable SensorSet chosen) {
+    return new Selection(regions, minE6, maxE6, where, wheresOfRegions, chosen);
   }
 
   /** A box around all the regions, of which there is one at least, for all time. */

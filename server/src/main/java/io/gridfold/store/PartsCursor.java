@@ -24,7 +24,7 @@ final class PartsCursor implements TileVersion.Cursor {
 
   private final Segments segments;
   private final Scan scan;
-  private final byte @Nullable [] sensor;
+
   private final Iterator<Supplier<Iterator<StoredRows>>> parts;
 
   private final RowFilter filter;
@@ -41,7 +41,7 @@ final class PartsCursor implements TileVersion.Cursor {
     this.segments = segments;
     this.parts = parts.iterator();
     this.scan = scan;
-    sensor = scan.sensorBytes();
+
     filter = RowFilter.of(scan.selection());
   }
 
@@ -84,13 +84,10 @@ final class PartsCursor implements TileVersion.Cursor {
 
   private int[] select(Rows rows) {
     int[] listed = filter.select(rows);
-    int[] offsets = rows.sensorOffsets();
+
     int count = 0;
     for (int row : listed) {
-      if (scan.takesTime(rows.timeMillis()[row])
-          && (sensor == null
-              || Arrays.equals(
-                  rows.sensorBytes(), offsets[row], offsets[row + 1], sensor, 0, sensor.length))) {
+      if (scan.takesTime(rows.timeMillis()[row])) {
         listed[count++] = row;
       }
     }

@@ -70,12 +70,18 @@ final class ChunkScan {
 
   /** See {@link RowFilter#keep}. */
   int keep(RowFilter filter, Rows rows, int[] listed, int count) {
-    RowChunk chunk = gather(rows, listed, count);
+    ListedRows chunk = gather(rows, listed, count);
     filter.judge(chunk, 1, 1);
     if (chunk.open == 0) {
       return 0;
     }
-    begin(filter, chunk);
+    System.arraycopy(listed, 0, chunk.sensors, 0, count);
+    chunk.names = rows;
+    try {
+      begin(filter, chunk);
+    } finally {
+      chunk.names = null;
+    }
     long[] marks =
         (chunk.crossing | filter.conditioned) == 0
             ? matching

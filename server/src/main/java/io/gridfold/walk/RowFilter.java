@@ -2,6 +2,7 @@ package io.gridfold.walk;
 
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.reading.Where;
 import io.gridfold.region.Digest;
 import io.gridfold.region.Extent;
@@ -76,7 +77,8 @@ public final class RowFilter {
               long minE6,
               long maxE6,
               Where where,
-              List<Where> wheresOfRegions) -> {
+              List<Where> wheresOfRegions,
+              SensorSet sensors) -> {
         var values = new ValueRange(minE6, maxE6);
         var conditions = new ArrayList<Condition>(2);
         if (!values.equals(ValueRange.ALL)) {
@@ -84,6 +86,9 @@ public final class RowFilter {
         }
         if (!where.equals(Where.ALL)) {
           conditions.add(new TagCondition(where));
+        }
+        if (sensors != null) {
+          conditions.add(new SensorCondition(sensors));
         }
         yield new RowFilter(regions, conditions, wheresOfRegions);
       }
@@ -120,6 +125,16 @@ public final class RowFilter {
       }
     }
     return new QuickFilter(values, tags, key());
+  }
+
+  /** Null unless it takes only the rows of these. */
+  public @Nullable SensorSet sensors() {
+    for (Condition condition : conditions) {
+      if (condition instanceof SensorCondition(SensorSet chosen)) {
+        return chosen;
+      }
+    }
+    return null;
   }
 
   public int places() {

@@ -274,7 +274,7 @@ public final class Walk {
   }
 
   public boolean readsSensors() {
-    return Column.has(visitor.columns(), Column.SENSOR);
+    return Column.has(filter.conditionColumns() | visitor.columns(), Column.SENSOR);
   }
 
   /** See {@link Visitor#addWork}. */

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.hot.search.SearchScratch;
 import io.gridfold.hot.slab.FilterCache;
 import io.gridfold.hot.slab.SavedBox;
+import io.gridfold.hot.stored.ScannedRows;
 import io.gridfold.hot.stored.SlabRig.Row;
 import io.gridfold.hot.stored.SlabVersion;
 import io.gridfold.reading.Box;
@@ -14,6 +15,7 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.reading.Totals;
 import io.gridfold.reading.Where;
 import io.gridfold.walk.Column;
@@ -28,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -94,6 +97,24 @@ public final class SlabOracle {
     verifyScan(version, Box.ALL);
     verifyScan(version, buckets(1, 1).bounds());
     verifyRepeats(version);
+    var own = new Random(rows.size());
+    for (int i = 0; i < 6; i++) {
+      Row row = rows.get(own.nextInt(rows.size()));
+      Box box = i % 2 == 0 ? Box.ALL : Box.ALL.during(row.time() - 300, row.time() + 300);
+      verifySensors(version, box, List.of(row.sensor(), "nobody"));
+    }
+  }
+
+  public void verifySensors(SlabVersion version, Box box, List<String> ids) {
+    var found = new ArrayList<Row>();
+    new ScannedRows(version.columns(box).of(SensorSet.of(ids)))
+        .forEachRemaining(some -> found.addAll(listOf(some)));
+    var chosen = new HashSet<>(ids);
+    Predicate<Row> wanted =
+        row -> chosen.contains(row.sensor()) && box.contains(row.lon(), row.lat(), row.time());
+    assertEquals(rows.stream().filter(wanted).count(), found.size());
+    assertTrue(found.stream().allMatch(wanted));
+    verifySome(found);
   }
 
   public void verifySearch(SlabVersion version, int kind) {

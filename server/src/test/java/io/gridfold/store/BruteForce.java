@@ -8,6 +8,7 @@ import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Scan;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Geometry;
 import io.gridfold.region.RandomRegions;
@@ -157,9 +158,18 @@ final class BruteForce {
   private static void verifyScan(
       TileVersion version, List<Reading> all, Box box, Selection selection, Random random) {
     verifyScan(version, all, box, Scan.of(selection), random);
-    String sensor =
-        all.isEmpty() ? "nobody" : all.get(Math.floorMod(box.hashCode(), all.size())).sensor();
-    verifyScan(version, all, box, Scan.of(selection).ofSensor(sensor), new Random(1));
+    var own = new Random(box.hashCode());
+    for (int most : new int[] {1, 30}) {
+      var ids = new ArrayList<>(List.of("nobody"));
+      for (int i = own.nextInt(most); i >= 0 && !all.isEmpty(); i--) {
+        ids.add(all.get(own.nextInt(all.size())).sensor());
+      }
+      Selection chosen = selection.ofSensors(SensorSet.of(ids));
+      List<Reading> theirs = all.stream().filter(one -> ids.contains(one.sensor())).toList();
+      verifyScan(version, theirs, box, Scan.of(chosen), own);
+      Buckets buckets = all.isEmpty() || most == 1 ? Buckets.of(Box.ALL) : buckets(all, 2, 3, own);
+      verifyBuckets(version, theirs, box, buckets.selecting(chosen));
+    }
     assertEquals(
         all.stream().filter(reading -> reading.in(box)).count(), version.count(box, Cuts.EVER));
   }
@@ -176,7 +186,6 @@ final class BruteForce {
     List<Reading> expected =
         all.stream()
             .filter(reading -> reading.in(box) && selects(scan.selection(), 0, reading))
-            .filter(reading -> scan.sensor() == null || scan.sensor().equals(reading.sensor()))
             .toList();
     assertEquals(expected.size(), found.size());
     assertEquals(new HashSet<>(expected), new HashSet<>(found));

@@ -7,7 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.breakdown.PlaceTallies;
 import io.gridfold.breakdown.TileTallies;
 import io.gridfold.breakdown.WindowTallies;
+import io.gridfold.cell.Run;
 import io.gridfold.env.Work;
+import io.gridfold.hot.stored.ScannedRows;
+import io.gridfold.hot.stored.SlabRig;
+import io.gridfold.hot.stored.SlabVersion;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Breakdown;
 import io.gridfold.reading.Buckets;
@@ -15,14 +19,20 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Scan;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.reading.Where;
 import io.gridfold.region.Region;
 import io.gridfold.region.Stroke;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -99,7 +109,7 @@ class UsualSizesTest {
     String sensor = expected.getFirst().sensor();
     verifyExport(Scan.of(selection), expected);
     verifyExport(
-        Scan.of(selection).ofSensor(sensor),
+        Scan.of(selection.ofSensors(SensorSet.of(List.of(sensor)))),
         expected.stream().filter(one -> one.sensor().equals(sensor)).toList());
 
     var breakdown = new Breakdown(true, true, new long[] {0, Box.FOREVER}, Breakdown.MOST_WORDS);
@@ -138,5 +148,51 @@ class UsualSizesTest {
         () -> rig.store.add(++rig.cut, List.of(Reading.rows(all.subList(0, ROWS)))));
     assertTrue(decoded[0] > 0);
     assertEquals(all.size(), rig.store.size().rows());
+  }
+
+  /** Each of 2,000 cars reports 80 times from a place of its own. */
+  private static Reading ofCars(int row) {
+    int car = row % 2_000;
+    return new Reading(
+        "car-" + car, 1_000_000 + 2L * row, car % 50 * 900, car / 50 * 900 + row % 7, 1);
+  }
+
+  @Test
+  void oneSensorsRowsAreFoundAmongFewOthersInASegmentAndInASlab() {
+    var chosen = SensorSet.of(List.of("car-77"));
+    var segment = PeriodTest.rig(256, Feed.Kind.TRAFFIC, 1);
+    List<Reading> all = IntStream.range(0, ROWS).mapToObj(UsualSizesTest::ofCars).toList();
+    segment.add(all);
+    Run run = PeriodTest.rewrite(segment, Box.ALL, 2, 256);
+    SlabVersion slab =
+        SlabRig.joined(
+            all.stream()
+                .map(one ->
+                    new SlabRig.Row(
+                        one.sensor(),
+                        SlabRig.START + one.time() - 1_000_000,
+                        one.lon(),
+                        one.lat(),
+                        1,
+                        0))
+                .toList(),
+            14,
+            9);
+    for (Supplier<Iterator<Rows>> scan :
+        List.<Supplier<Iterator<Rows>>>of(
+            () -> Stream.generate(cursorOf(segment, chosen)).takeWhile(Objects::nonNull).iterator(),
+            () -> new ScannedRows(slab.columns(Box.ALL).of(chosen)))) {
+      long[] decodedAndFound = {0, 0};
+      Work.counting(
+          (work, units) -> decodedAndFound[0] += work == Work.SENSOR_DECODED ? units : 0,
+          () -> scan.get().forEachRemaining(rows -> decodedAndFound[1] += rows.size()));
+      assertEquals(80, decodedAndFound[1]);
+      assertTrue(decodedAndFound[0] > 0 && decodedAndFound[0] < run.rows() / 8);
+    }
+  }
+
+  private static Supplier<Rows> cursorOf(Rig rig, SensorSet chosen) {
+    var cursor = rig.store.current().scan(Box.ALL, Selection.ALL.ofSensors(chosen));
+    return () -> cursor.next(1_000);
   }
 }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.reading.Totals;
 import io.gridfold.reading.Where;
 import io.gridfold.region.Digest;
@@ -30,6 +31,8 @@ class RowFilterTest {
               List.of(
                   Region.of(
                       List.of(new Stroke(Stroke.Kind.SHELL, 0, new long[] {0, 0, n, 0, 0, n})))),
+          "sensors",
+          n -> SensorSet.of(List.of("car-" + n)),
           "minE6",
           n -> n,
           "maxE6",

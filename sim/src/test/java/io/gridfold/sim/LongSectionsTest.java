@@ -9,6 +9,8 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Scan;
+import io.gridfold.reading.Selection;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
@@ -53,7 +55,14 @@ class LongSectionsTest {
           }
           return message;
         });
-    Export export = await(service.export("speed", List.of(Box.ALL), Scan.ALL.ofSensor(sensor)));
+    Export export =
+        await(
+            service.export(
+                "speed",
+                List.of(Box.ALL),
+                Scan.of(
+                    Selection.ALL.ofSensors(
+                        sensor == null ? null : SensorSet.of(List.of(sensor))))));
     var values = new BitSet();
     while (await(export.next()).orElse(null) instanceof Export.Page page) {
       Rows rows = page.rows();

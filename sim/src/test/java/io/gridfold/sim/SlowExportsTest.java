@@ -12,6 +12,7 @@ import io.gridfold.api.Refusal;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Scan;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Rig;
@@ -126,7 +127,7 @@ class SlowExportsTest {
                     .toList());
     rig.insist("a write", outcome -> rig.client().write(node, batch, outcome));
     world.runFor(10 * SECONDS);
-    Scan ofMeter = Scan.ALL.ofSensor("meter");
+    Scan ofMeter = Scan.of(Selection.ALL.ofSensors(SensorSet.of(List.of("meter"))));
     var read = new LinkedHashMap<Export, Integer>();
     while (read.size() < 80) {
       Export own =

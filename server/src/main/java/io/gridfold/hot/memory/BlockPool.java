@@ -28,9 +28,6 @@ public final class BlockPool {
 
   public final long capacityBytes;
 
-  /** On the heap. Like the pool, it is shared by all of a node's slabs. */
-  public final SortedSensors sensors;
-
   private final TreeMap<Long, Block> holes = new TreeMap<>();
   private final TreeSet<Block> bySize =
       new TreeSet<>(Comparator.comparingLong(Block::bytes).thenComparingLong(Block::address));
@@ -44,11 +41,6 @@ public final class BlockPool {
   private long peakBytes;
 
   public BlockPool(long capacityBytes) {
-    this(capacityBytes, 0);
-  }
-
-  public BlockPool(long capacityBytes, long sensorHeapBytes) {
-    sensors = new SortedSensors(sensorHeapBytes);
     this.capacityBytes = capacityBytes & -Memory.LINE_BYTES;
   }
 

@@ -59,21 +59,6 @@ public final class BinLeaves {
     return leaf;
   }
 
-  /** Puts a number for each of so many rows at its leaf's next place, which it moves on. */
-  public static void scatter(
-      long strips, int firstRow, int count, int[] numbers, int[] next, int[] into) {
-    for (int row = firstRow, end = firstRow + count; row < end; ) {
-      long at = strips + (long) STRIP_BYTES * (row >> 6);
-      long leaves = 0;
-      for (int plane = 0; plane < Slab.CELL_BITS; plane++, at += Long.BYTES) {
-        leaves |= Long.expand(Memory.getLong(at) >>> row, 0x0101_0101_0101_0101L << plane);
-      }
-      for (int until = Math.min(end, (row | 7) + 1); row < until; row++, leaves >>>= Byte.SIZE) {
-        into[next[(int) leaves & 0xFF]++] = numbers[row - firstRow];
-      }
-    }
-  }
-
   public static void want(long strips, int from, int until, CacheLines lines) {
     lines.want(strips + (long) STRIP_BYTES * (from >> 6), strips + bytes(until));
   }

@@ -9,9 +9,9 @@ import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sensors of the bins that are in no file yet: for each, its rows' codes in order of cell and
- * time. No search reads them, so they leave memory once they are saved. Any thread may call it, and
- * reads within a {@link Epochs} epoch.
+ * The sensors of the bins that are in no file yet: for each, its rows' codes in order of leaf and
+ * time. No plain search reads them, so they leave memory once they are saved. Any thread may call
+ * it, and reads within a {@link Epochs} epoch.
  */
 public final class UnsavedSensors {
   private final Blocks owner;
@@ -46,17 +46,9 @@ public final class UnsavedSensors {
     }
   }
 
-  /** Gives the codes of a range of a cell's rows, none of which is before a bin. */
-  public void read(Bins bins, int firstBin, int cell, int from, int until, int[] into, int at) {
-    for (int bin = firstBin, next = from; next < until; bin++) {
-      int count = Math.min(until, bins.rowsOfCell(bin + 1, cell)) - next;
-      if (count > 0) {
-        int row = bins.start(bin, 0, cell) + next - bins.rowsOfCell(bin, cell);
-        long address = addresses[bin] + (long) Integer.BYTES * row;
-        MemorySegment.copy(
-            Memory.ALL, ValueLayout.JAVA_INT, address, into, at + next - from, count);
-        next += count;
-      }
-    }
+  /** Gives the codes of so many of a bin's rows, from one on. */
+  public void read(int bin, int row, int count, int[] into, int at) {
+    long address = addresses[bin] + (long) Integer.BYTES * row;
+    MemorySegment.copy(Memory.ALL, ValueLayout.JAVA_INT, address, into, at, count);
   }
 }

@@ -7,22 +7,23 @@ import io.gridfold.hot.memory.Space;
 import java.lang.foreign.MemorySegment;
 
 /**
- * Where a slab's file has its sensors: each cell's codes, in blocks that a {@link SensorReader}
- * unpacks, and the ids of the codes that no earlier file of the slab has. Any thread may call it.
+ * Where a slab's file has its sensors: every row's code, and the ids of the codes that no earlier
+ * file of the slab has. Any thread may call it.
  *
- * @param hasWaypoints false in format 1
- * @param cellsAt the offset of two ints for each cell: its rows before the file, and its first
- *     block
- * @param blocksAt the offset of the blocks' offsets, and of their end
- * @param idsAt the same for groups of {@link #GROUP_IDS} ids. An id is a byte of length, and text
+ * @param codesAt the codes in order of leaf and rank, as a {@code Packed} column with an offset for
+ *     its address. For {@link OldSensors}, the offset of two ints for each cell: its rows before
+ *     the file, and its first block
+ * @param indexAt the offset of the ids' {@code SensorIndex}, which ends where the rows begin. For
+ *     {@link OldSensors}, that of the blocks' offsets, and of their end
+ * @param idsAt the offset of the offsets of groups of {@link #GROUP_IDS} ids, and of their end. An
+ *     id is a byte of length, and text
  * @param idBytes the size of those groups
  * @param hashBefore stands for the earlier files' ids, and is 0 in a slab's first file
  * @param hashAfter what the slab's next file has there
  */
 record FileSensors(
-    boolean hasWaypoints,
-    long cellsAt,
-    long blocksAt,
+    long codesAt,
+    long indexAt,
     long idsAt,
     int firstCode,
     int endCode,
@@ -30,6 +31,10 @@ record FileSensors(
     long hashBefore,
     long hashAfter) {
   static final int GROUP_IDS = 16;
+
+  int ids() {
+    return endCode - firstCode;
+  }
 
   boolean has(int code) {
     return firstCode <= code && code < endCode;

@@ -42,9 +42,9 @@ final class PartNumbering {
       end = savedCodes;
     }
 
-    /** Turns codes that {@link SlabAccess} gave into the file's, and returns their bits' union. */
-    int renumber(int[] codes, int count) {
-      int union = 0;
+    /** Turns codes that {@link SlabAccess} gave into the file's. */
+    void renumber(int[] codes, int count) {
+
       for (int i = 0; i < count; i++) {
         int code = codes[i];
         if (known[~code] == 0) {
@@ -52,9 +52,7 @@ final class PartNumbering {
           known[~code] = ++end;
         }
         codes[i] = known[~code] - 1;
-        union |= codes[i];
       }
-      return union;
     }
 
     @Override
@@ -65,6 +63,11 @@ final class PartNumbering {
     @Override
     public int endCode() {
       return end;
+    }
+
+    @Override
+    public int mostCodes() {
+      return known.length;
     }
 
     @Override

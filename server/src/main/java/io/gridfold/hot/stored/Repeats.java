@@ -210,8 +210,7 @@ final class Repeats {
     }
 
     /**
-     * A number for its cell and its time, in that order, which is that of the sensors' codes. So
-     * each block of those is unpacked once.
+     * A number for its cell and its time, in that order, so that a cell's pages are read together.
      */
     private long instantOf(Suspect suspect) {
       int bin = version.binAt(suspect.millis);
@@ -254,7 +253,7 @@ final class Repeats {
         suspected |= 1L << (suspect.leaf % CELL_LEAVES);
       }
       var _ = instants.find(slab, cell, offset, suspected, ranks, 0);
-      int earlier = bins.rowsOfCell(bin, cell) - bins.start(bin, 0, cell);
+
       int end = bins.rowAt(bin, slab.inBin(offset) + 1, cell);
       for (int row = bins.rowAt(bin, slab.inBin(offset), cell); row < end; row++) {
         int leaf =
@@ -262,7 +261,7 @@ final class Repeats {
         if ((suspected >>> leaf & 1) != 0
             && alike(slab, CELL_LEAVES * cell + leaf, ranks[leaf]++, some)
                 instanceof Suspect like) {
-          access.readCodes(bin, cell, earlier + row, earlier + row + 1, code, 0);
+          access.readCodes(bin, CELL_LEAVES * cell + leaf, ranks[leaf] - 1, ranks[leaf], code, 0);
           mark(some, like.place, like.value, access.readId(code[0], id, 0));
         }
         if (row % AT_ONCE == 0) {

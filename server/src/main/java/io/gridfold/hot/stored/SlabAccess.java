@@ -5,6 +5,7 @@ import io.gridfold.env.Hold;
 import io.gridfold.hot.memory.Epochs;
 import io.gridfold.hot.memory.PageReader;
 import io.gridfold.hot.memory.Space;
+import io.gridfold.hot.slab.Bins;
 import io.gridfold.hot.slab.Slab;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +22,9 @@ public final class SlabAccess implements AutoCloseable {
   private static final class Opened {
     final Hold hold;
     Slab.@Nullable View view;
-    @Nullable SensorReader codes;
+    @Nullable CodeReader codes;
+    @Nullable OldSensors oldCodes;
+    @Nullable Bins bins;
 
     Opened(Hold hold) {
       this.hold = hold;
@@ -32,7 +35,7 @@ public final class SlabAccess implements AutoCloseable {
   private final StoredSlab stored;
   private final Epochs.Epoch epoch;
   private final Slab.View[] memory;
-  private final List<SlabFile> files;
+  final List<SlabFile> files;
   private @Nullable Opened[] opened = NONE_OPENED;
 
   private boolean sweeping;
@@ -74,31 +77,67 @@ public final class SlabAccess implements AutoCloseable {
     return file.view;
   }
 
-  /** The end of the bins that have both their rows and their sensors where a bin has. */
-  int endOfWholeRows(int bin) {
-    int index = fileOf(bin);
-    return Math.min(
-        view(bin).bins(),
-        index == files.size() ? version.endBin : files.get(index).outline.endBin());
+  /**
+   * Gives the sensors of a range of a leaf's ranks, none of which lies before a bin. A code is one
+   * of the files, or else the complement of one of the {@code SensorIds}.
+   */
+  void readCodes(int firstBin, int leaf, int from, int until, int[] into, int at) {
+    int bin = firstBin;
+    for (int index = fileOf(bin), rank = from; rank < until; index++) {
+      boolean isSaved = index < files.size();
+      int first = isSaved ? files.get(index).outline.firstBin() : bin;
+      bin = isSaved ? files.get(index).outline.endBin() : bin + 1;
+      Bins bins = binsFrom(first, index);
+      int count = Math.min(until, bins.rank(bin, leaf)) - rank;
+      if (count > 0) {
+        int row = bins.count(bin, leaf) - bins.count(first, leaf) + rank - bins.rank(first, leaf);
+        if (isSaved) {
+          readSaved(index, leaf / Slab.CELL_LEAVES, row, count, into, at + rank - from);
+        } else {
+          readUnsaved(first, row, count, into, at + rank - from);
+        }
+        rank += count;
+      }
+    }
   }
 
-  /**
-   * Gives the sensors of a range of a cell's rows, which lie from a bin to {@link #endOfWholeRows}.
-   * A code is one of the files, or else the complement of one of the {@code SensorIds}.
-   */
-  void readCodes(int bin, int cell, int from, int until, int[] into, int at) {
-    int index = fileOf(bin);
-    if (index < files.size()) {
-      Opened file = open(index);
-      if (file.codes == null) {
-        file.codes = new SensorReader(files.get(index).outline.sensors(), space(index));
+  /** Tables that reach from a bin to the end of its file, or of all the bins. */
+  private Bins binsFrom(int bin, int index) {
+    for (int i = memory.length - 1; i >= 0; i--) {
+      if (bin >= memory[i].firstBin()
+          && (index >= files.size() || files.get(index).outline.endBin() <= memory[i].bins())) {
+        return memory[i].slab().bins;
       }
-      file.codes.read(cell, from, until, into, at);
+    }
+    if (index >= files.size()) {
+      throw stored.tooLate();
+    }
+    Opened file = open(index);
+    if (file.bins == null) {
+      file.bins = files.get(index).slab(stored.kind()).bins;
+    }
+    return file.bins;
+  }
+
+  private void readSaved(int index, int cell, int row, int count, int[] into, int at) {
+    Opened file = open(index);
+    SlabOutline outline = files.get(index).outline;
+    if (outline.format() < SlabOutline.SENSORS_BY_LEAF) {
+      if (file.oldCodes == null || file.oldCodes.cell() != cell) {
+        file.oldCodes = files.get(index).oldSensors(stored.kind(), cell);
+      }
+      System.arraycopy(file.oldCodes.codes(), row - file.oldCodes.firstRow(), into, at, count);
       return;
     }
-    Objects.requireNonNull(stored.unsavedSensors)
-        .read(view(bin).slab().bins, bin, cell, from, until, into, at);
-    for (int i = at; i < at + until - from; i++) {
+    if (file.codes == null) {
+      file.codes = new CodeReader(outline, space(index));
+    }
+    file.codes.read(row, count, into, at);
+  }
+
+  private void readUnsaved(int bin, int row, int count, int[] into, int at) {
+    Objects.requireNonNull(stored.unsavedSensors).read(bin, row, count, into, at);
+    for (int i = at; i < at + count; i++) {
       into[i] = ~into[i];
     }
   }
@@ -128,7 +167,7 @@ public final class SlabAccess implements AutoCloseable {
     return index;
   }
 
-  private Space space(int index) {
+  Space space(int index) {
     var _ = open(index);
     return files.get(index).space();
   }

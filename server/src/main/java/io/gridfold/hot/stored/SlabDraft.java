@@ -22,6 +22,9 @@ final class SlabDraft {
     /** It is final once all the rows' codes have been asked for. */
     int endCode();
 
+    /** What that will not pass. */
+    int mostCodes();
+
     /** For a code whose id the file holds, the one that {@link SlabAccess} gives. */
     int inSource(int code);
 
@@ -62,9 +65,7 @@ final class SlabDraft {
 
   private long[] write() {
     int rows = Arrays.stream(directory.binRows()).sum();
-    FileSensors sensors =
-        new SensorWriter(rows, numbering, out)
-            .write(version, directory.firstBin(), directory.splits().leaves() / Slab.CELL_LEAVES);
+    FileSensors sensors = new SensorWriter(directory, rows, numbering, out).write(version);
     long rowsAt = out.offset();
     Slab made = directory.layOut(version.stored.kind(), Space.MEMORY, Allocator.inFile(rowsAt));
     SlabCopy.fill(

@@ -59,6 +59,9 @@ public final class SlabFile implements Mappable {
     volatile boolean usedLately;
     volatile SoftReference<@Nullable Slab> slab = new SoftReference<>(null);
 
+    /** In an old format, the cell whose sensors were read last. */
+    volatile SoftReference<@Nullable OldSensors> sensors = new SoftReference<>(null);
+
     Mapped(Pages pages) {
       this.pages = pages;
       space = new Space(pages);
@@ -156,6 +159,7 @@ public final class SlabFile implements Mappable {
     if (mapped instanceof Mapped file) {
       if (!file.usedLately) {
         file.slab.clear();
+        file.sensors.clear();
       }
       file.usedLately = false;
     }
@@ -182,6 +186,16 @@ public final class SlabFile implements Mappable {
       file.slab = new SoftReference<>(slab);
     }
     return slab.remembering(kind);
+  }
+
+  OldSensors oldSensors(Slab.Kind kind, int cell) {
+    Mapped file = mapped();
+    OldSensors known = file.sensors.get();
+    if (known == null || known.cell() != cell) {
+      known = OldSensors.read(outline, slab(kind), cell);
+      file.sensors = new SoftReference<>(known);
+    }
+    return known;
   }
 
   private Mapped mapped() {

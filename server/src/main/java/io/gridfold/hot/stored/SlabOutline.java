@@ -34,7 +34,7 @@ public record SlabOutline(
   static final int NEWEST_FORMAT = 3;
 
   /** The first formats that have these. */
-  private static final int WAYPOINTS = 2;
+  static final int SENSORS_BY_LEAF = 3;
 
   static final int TAGS_BY_TIME = 3;
 
@@ -60,8 +60,8 @@ public record SlabOutline(
       place.south(),
       place.east(),
       place.north(),
-      sensors.cellsAt(),
-      sensors.blocksAt(),
+      sensors.codesAt(),
+      sensors.indexAt(),
       sensors.idsAt(),
       sensors.firstCode(),
       sensors.endCode(),
@@ -107,7 +107,6 @@ public record SlabOutline(
         (int) in.get(),
         new Extent((int) in.get(), (int) in.get(), (int) in.get(), (int) in.get()),
         new FileSensors(
-            formatOf(words[0]) >= WAYPOINTS,
             in.get(),
             in.get(),
             in.get(),

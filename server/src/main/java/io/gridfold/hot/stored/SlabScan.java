@@ -12,10 +12,12 @@ import io.gridfold.hot.slab.Slab;
 import io.gridfold.hot.slab.Stripes;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.walk.RowChunk;
 import io.gridfold.walk.Walk;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Unpacks the whole rows that a {@link SlabVersion} has in a box, a batch at a time. A leaf holds
@@ -47,13 +49,16 @@ public final class SlabScan {
   /** The stretch by time: each row's time, followed by its leaf. Then one column of one leaf. */
   private final long[] numbers;
 
-  /** The codes of the stretch. */
-  private final int[] codes;
-
   private final int binsAtOnce;
   private int size;
   private boolean withSensors = true;
   private boolean sweeping;
+
+  /** Null for every sensor. */
+  private @Nullable ChosenCodes chosen;
+
+  /** The leaves of the cell in hand that are to be read, as a mask. */
+  private long leaves;
 
   /**
    * The cells that the box meets, as {@link Bounds#find} lists them, or -1 before they are known.
@@ -98,7 +103,12 @@ public final class SlabScan {
     tags = new char[room];
     sensors = new int[room];
     numbers = new long[room];
-    codes = new int[room];
+  }
+
+  /** Leaves out the rows of other sensors, unless these are null. Call it before any batch. */
+  public SlabScan of(@Nullable SensorSet some) {
+    chosen = some == null ? null : new ChosenCodes(some);
+    return this;
   }
 
   /** The rows of the batch, which may be none. */
@@ -113,11 +123,18 @@ public final class SlabScan {
       return false;
     }
     try (var access = open()) {
-      if (cells < 0) {
+      if (chosen != null) {
+        chosen.update(access, version.ids, endBin);
+      }
+      if (cells < 0 && chosen != null && chosen.isEmpty()) {
+        cells = 0;
+      } else if (cells < 0) {
         Slab slab = access.view(endBin - 1).slab();
         met = new int[2 * MetCells.MOST];
         cells = slab.cellBounds.find(box.extent(), met, masks);
-        sweeping = 4 * cells > slab.cells;
+        sweeping = 4 * cells > slab.cells && chosen == null;
+      } else if (bin == firstBin && row == 0 && !findLeaves(access)) {
+        cell++;
       } else {
         readBatch(access);
       }
@@ -143,7 +160,7 @@ public final class SlabScan {
   /** Gives a walk all the rows, with every column that it knows. */
   void offer(Walk walk) {
     withSensors = walk.readsSensors();
-    var names = new LeafSensors(version, firstBin, endBin);
+    var names = new LeafSensors(version, firstBin, null);
     int[] listed = new int[RowChunk.MOST_ROWS];
     int[] noText = new int[times.length + 1];
     while (next()) {
@@ -158,20 +175,52 @@ public final class SlabScan {
     }
   }
 
+  /** Begins a cell, and says whether to read it. Of chosen sensors, it looks at the codes first. */
+  private boolean findLeaves(SlabAccess access) {
+    int number = met[cell] >> 2;
+    access
+        .view(endBin - 1)
+        .slab()
+        .leafBounds
+        .compare(number, box.extent(), Bounds.CROSSES_BOTH, masks);
+    leaves = masks.met;
+    for (long rest = leaves; rest != 0 && chosen != null; rest &= rest - 1) {
+      int leaf = CELL_LEAVES * number + Long.numberOfTrailingZeros(rest);
+      leaves ^= holds(access, chosen, leaf) ? 0 : Long.lowestOneBit(rest);
+    }
+    return leaves != 0;
+  }
+
+  private boolean holds(SlabAccess access, ChosenCodes wanted, int leaf) {
+    if (!wanted.mayBeIn(leaf, endBin)) {
+      return false;
+    }
+    int until = access.view(endBin - 1).slab().bins.rank(endBin, leaf);
+    int from = access.view(firstBin).slab().bins.rank(firstBin, leaf);
+    for (; from < until; from += sensors.length) {
+      Turn.giveWay();
+      int count = Math.min(sensors.length, until - from);
+      access.readCodes(firstBin, leaf, from, from + count, sensors, 0);
+      for (int i = 0; i < count; i++) {
+        if (wanted.has(sensors[i])) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   private void readBatch(SlabAccess access) {
     int number = met[cell] >> 2;
     int stretchBin = bin;
     Slab slab = access.view(bin).slab();
     try {
       ranks = ranks.length == 0 ? slab.bins.ranks(bin, number) : ranks;
-      int untilBin = Math.min(Math.min(endBin, bin + binsAtOnce), access.endOfWholeRows(bin));
+      int untilBin = Math.min(Math.min(endBin, bin + binsAtOnce), access.view(bin).bins());
       int count = readStretch(slab, number, untilBin);
-      if (withSensors) {
-        int first = Arrays.stream(ranks).sum();
-        access.readCodes(stretchBin, number, first, first + count, codes, 0);
-      }
+
       sortByLeaf(count, slab.fromMillis);
-      readLeaves(slab, number);
+      readLeaves(access, slab, number, stretchBin);
     } catch (DamagedFileException damage) {
       onDamage.accept(damage);
       moveTo(stretchBin + 1);
@@ -218,17 +267,18 @@ public final class SlabScan {
     for (int i = 0; i < count; i++) {
       int at = ends[(int) numbers[i] & (CELL_LEAVES - 1)]++;
       times[at] = slabMillis + (numbers[i] >> CELL_BITS);
-      sensors[at] = codes[i];
     }
   }
 
-  private void readLeaves(Slab slab, int number) {
-    slab.leafBounds.compare(number, box.extent(), Bounds.CROSSES_BOTH, masks);
+  private void readLeaves(SlabAccess access, Slab slab, int number, int stretchBin) {
     for (int i = 0, from = 0; i < CELL_LEAVES; from = ends[i++]) {
       int rank = ranks[i];
       ranks[i] += ends[i] - from;
-      if (rank < ranks[i] && (masks.met >>> i & 1) != 0) {
+      if (rank < ranks[i] && (leaves >>> i & 1) != 0) {
         try {
+          if (withSensors) {
+            access.readCodes(stretchBin, CELL_LEAVES * number + i, rank, ranks[i], sensors, size);
+          }
           readLeaf(slab, number, i, rank, ranks[i]);
 
           keepInBox(from, ends[i]);
@@ -259,18 +309,17 @@ public final class SlabScan {
     }
   }
 
-  /**
-   * The leaf's other columns follow the batch's rows, and its times and sensors are in this range.
-   */
+  /** The leaf's other columns follow the batch's rows, and its times are in this range. */
   private void keepInBox(int from, int until) {
     int kept = size;
     for (int i = from, at = size; i < until; i++, at++) {
-      if (box.contains(lons[at], lats[at], times[i])) {
+      if (box.contains(lons[at], lats[at], times[i])
+          && (chosen == null || chosen.has(sensors[at]))) {
         lons[kept] = lons[at];
         lats[kept] = lats[at];
         values[kept] = values[at];
         tags[kept] = tags[at];
-        sensors[kept] = sensors[i];
+        sensors[kept] = sensors[at];
         times[kept++] = times[i];
       }
     }

@@ -10,6 +10,7 @@ import io.gridfold.hot.slab.SensorIds;
 import io.gridfold.hot.slab.Slab;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.region.Extent;
 import io.gridfold.walk.Walk;
 import java.util.Iterator;
@@ -32,6 +33,11 @@ public final class SlabVersion {
     }
 
     @Override
+    public int mostCodes() {
+      return endCode;
+    }
+
+    @Override
     public int inSource(int code) {
       return code;
     }
@@ -46,9 +52,6 @@ public final class SlabVersion {
       return hash;
     }
   }
-
-  /** Stands for it in a cache, which must not keep its ids and files. */
-  final Object identity = new Object();
 
   final StoredSlab stored;
   public final int firstBin;
@@ -199,14 +202,14 @@ public final class SlabVersion {
     if (first >= end || walk.box().isEmpty() || !place.overlaps(walk.place())) {
       return;
     }
-    if (!Slab.servesWithSensors(walk)) {
-      columns(walk.box()).offer(walk);
+    SensorSet chosen = walk.filter().sensors();
+    if (chosen != null || !Slab.servesWithSensors(walk)) {
+      columns(walk.box()).of(chosen).offer(walk);
       return;
     }
     scratch.lines.seen += box == null ? 0 : stored.kind().caches().boxes().touch(box);
-    LeafSensors sensors = walk.readsSensors() ? new LeafSensors(this, first, end) : null;
-    scratch.chunks.useSensors(sensors);
     try (var access = new SlabAccess(this)) {
+      scratch.chunks.useSensors(walk.readsSensors() ? new LeafSensors(this, first, access) : null);
       for (int bin = first; bin < end; ) {
         Slab.View view = access.view(bin);
         scratch.offer(view, walk, box);

@@ -52,7 +52,7 @@ final class SectionCursor {
     this.scan = scan;
     this.sectionRows = sectionRows;
     rest = new ArrayDeque<>(boxes);
-    probes = scan.sensor() != null;
+    probes = scan.sensors() != null;
     mostGiven = Math.max(sectionRows / SENSORS_ROWS_ONE_IN, FEW_ROWS);
   }
 

@@ -54,7 +54,7 @@ class DamagedSlabTest {
       oracle.verifySearch(inUse, 2);
       bytes[Pages.BYTES * page + random.nextInt(Pages.BYTES)] ^= (byte) (1 << random.nextInt(8));
       verifyOrFail(inUse);
-      assertThrows(DamagedFileException.class, () -> SlabRig.write(open(bytes).joined(0)));
+      assertThrows(DamagedFileException.class, () -> readEveryPage(open(bytes)));
       lost += file.rows() - salvage(bytes, page % 2 == 0 ? file.outline() : null);
     }
     // A row needs the pages with its six fields, its leaf, its id, and two or three offsets.
@@ -73,7 +73,7 @@ class DamagedSlabTest {
         default -> System.arraycopy(other, at, bytes, at, Pages.BYTES);
       }
       verifyOrFail(open(bytes));
-      assertThrows(DamagedFileException.class, () -> SlabRig.write(open(bytes).joined(0)));
+      assertThrows(DamagedFileException.class, () -> readEveryPage(open(bytes)));
       salvage(bytes, file.outline());
     }
   }
@@ -158,11 +158,12 @@ class DamagedSlabTest {
   }
 
   private void verifyOrFail(SlabVersion version) {
-    for (int kind = 0; kind < 8; kind++) {
+    for (int kind = 0; kind < 9; kind++) {
       try {
         switch (kind) {
           case 6 -> oracle.verifyScan(version, Box.ALL);
           case 7 -> oracle.verifyRepeats(version);
+          case 8 -> oracle.verifySensors(version, Box.ALL, List.of(rig.written.getLast().sensor()));
           default -> oracle.verifySearch(version, kind);
         }
       } catch (DamagedFileException _) {
@@ -185,5 +186,11 @@ class DamagedSlabTest {
     oracle.verifySome(saved);
     assertEquals(rows, saved.size() + losses.stream().mapToLong(Loss::rows).sum());
     return saved.size();
+  }
+
+  /** A join reads all but the index of ids, which it makes anew. */
+  private void readEveryPage(SlabVersion version) {
+    SlabRig.write(version.joined(0));
+    oracle.verifySensors(version, Box.ALL, rig.written.stream().map(Row::sensor).toList());
   }
 }

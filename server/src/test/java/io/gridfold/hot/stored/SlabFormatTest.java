@@ -7,6 +7,7 @@ import io.gridfold.hot.SlabOracle;
 import io.gridfold.hot.memory.Pages;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A file has the layout of memory, so tuning that could change the format by accident. These files
- * were written with format 1, and are never written again.
+ * were written with formats 1 and 2, and are never written again.
  */
 class SlabFormatTest {
   @ParameterizedTest
@@ -26,14 +27,7 @@ class SlabFormatTest {
   })
   void aFileOfTheFirstFormatStillGivesItsRows(String name, SlabFeed feed, boolean dense)
       throws IOException {
-    byte[] bytes;
-    try (var in = getClass().getResourceAsStream("/slabs-1/" + name + ".slab")) {
-      bytes = in.readAllBytes();
-    }
-    MemorySegment all = MemorySegment.ofArray(bytes);
-    long[] outline = SlabFile.lastWords(new Pages(name, all, Pages.saltOf(all), _ -> {}, false));
-    SlabVersion version =
-        SlabVersion.of(List.of(SlabFile.outlined(outline, new SlabRig.Bytes(bytes))));
+    SlabVersion version = SlabVersion.of(List.of(open("slabs-1/" + name)));
     try (var access = new SlabAccess(version)) {
       assertEquals(dense, access.view(0).slab().bins.hasMoments);
     }
@@ -43,5 +37,30 @@ class SlabFormatTest {
       oracle.verify(version);
       oracle.verify(rewritten);
     }
+  }
+
+  /** One is joined, and has a cell of several blocks. The others are a slab's two parts. */
+  @ParameterizedTest
+  @CsvSource({"point, ONE_POINT", "cars-1 cars-2, CARS"})
+  void filesOfTheSecondGiveTheirRowsAndCanBeJoined(String names, SlabFeed feed) throws IOException {
+    var files = new ArrayList<SlabFile>();
+    for (String name : names.split(" ", -1)) {
+      files.add(open("slabs-2/" + name));
+    }
+    assertEquals(2, files.getFirst().outline.format());
+    SlabVersion version = SlabVersion.of(files);
+    var oracle = new SlabOracle(feed.rows(new Random(1)), new Random(2));
+    oracle.verify(version);
+    oracle.verify(SlabVersion.of(List.of(SlabRig.write(version.joined(0)))));
+  }
+
+  private SlabFile open(String name) throws IOException {
+    byte[] bytes;
+    try (var in = getClass().getResourceAsStream("/" + name + ".slab")) {
+      bytes = in.readAllBytes();
+    }
+    MemorySegment all = MemorySegment.ofArray(bytes);
+    long[] outline = SlabFile.lastWords(new Pages(name, all, Pages.saltOf(all), _ -> {}, false));
+    return SlabFile.outlined(outline, new SlabRig.Bytes(bytes));
   }
 }

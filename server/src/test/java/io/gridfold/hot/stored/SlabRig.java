@@ -93,6 +93,14 @@ public final class SlabRig {
     codes.put("a sensor with no rows", 0);
   }
 
+  /** The rows in one joined file. */
+  public static SlabVersion joined(List<Row> rows, int binBits, int depth) {
+    var rig = new SlabRig(rows, binBits, depth);
+    rig.saveAll(4);
+    rig.join(0);
+    return SlabVersion.of(rig.stored.files());
+  }
+
   boolean hasMore() {
     return written.size() < rows.size();
   }
