@@ -129,11 +129,11 @@ public final class Eraser {
   }
 
   private void sortSome() {
-    while (sorting.size() < AT_ONCE
-        && tiles.reserve.allowsMore()
-        && unsorted.poll() instanceof Replica replica) {
+    while (sorting.size() < AT_ONCE && unsorted.poll() instanceof Replica replica) {
       if (replica.follower instanceof Follower follower
           && follower.maySort()
+          // One that is late answers nothing meanwhile, and may need no room at all.
+          && (follower.mustDrop() || tiles.reserve.allowsMore())
           && sorting.add(replica)) {
         long patienceNanos = PATIENT_CHECKPOINTS * context.tuning().checkpointNanos();
         boolean hurry =
