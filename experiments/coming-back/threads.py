@@ -78,13 +78,13 @@ def main() -> None:
     with open(f"{folder}/node-{numbers[last]}.log") as file:
         for line in file:
             for stage, words in STAGES.items():
-                if words in line:
+                if words in line and datetime.datetime.fromisoformat(line.split()[0]).timestamp() > launch:
                     stages[stage] = round(datetime.datetime.fromisoformat(line.split()[0]).timestamp() - launch, 1)
     print(json.dumps(stages))
     for kind in KINDS:
         print(f"{kind:6}", *(f"{cores(last, [kind], i):.1f}" for i in range(steps)))
     peers = [pid for pid in samples if pid != last and samples[pid][-1][0] > launch]
-    print("peers ", *(f"{sum(cores(pid, list(KINDS), i) for pid in peers) / len(peers):.1f}" for i in range(steps)))
+    print("peers ", *(f"{sum(cores(pid, list(KINDS), i) for pid in peers) / max(1, len(peers)):.1f}" for i in range(steps)))
     sys.exit(bench.returncode)
 
 
