@@ -162,6 +162,15 @@ public final class Peers {
     return starting.contains(node);
   }
 
+  /** Whether another node's last answer to a probe says so. If not, it is asked now and then. */
+  public boolean hasSaidReady(NodeId node) {
+    if (!answeredAtNanos.containsKey(node)) {
+      probe(node);
+      return false;
+    }
+    return !isStarting(node);
+  }
+
   public void stopProbing(Predicate<NodeId> which) {
     probedAtNanos.keySet().removeIf(which);
     unheardSinceNanos.keySet().removeIf(which);

@@ -84,6 +84,17 @@ class ReturningNodeTest {
     assertTrue(askABurst(member).stream().allMatch(CompletableFuture::isCompletedExceptionally));
   }
 
+  @Test
+  void andAfterAPowerLossUntilItHasCaughtUp() {
+    scene.swallow((_, message) -> message instanceof MergeMessage.Slices);
+    restartCold(scene.nodes());
+    assertTrue(askABurst(member).stream().allMatch(CompletableFuture::isCompletedExceptionally));
+
+    scene.swallow((_, _) -> false);
+    scene.world.runFor(10 * SECONDS);
+    assertEquals(BURST, answeredOfABurst(member));
+  }
+
   private void restartCold(List<Member> members) {
     for (Member one : members) {
       one.prepareWith(node -> {
