@@ -4,6 +4,8 @@ import io.gridfold.control.Heart;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
+import io.gridfold.peer.Peers;
+import java.util.stream.Stream;
 
 /**
  * Decides when a started node begins to take writes and queries: once it has had a fresh cut, and
@@ -20,6 +22,7 @@ final class GatewayOpening {
   private final Context context;
   private final Heart heart;
   private volatile boolean open;
+  private boolean needed;
 
   GatewayOpening(Context context, Heart heart) {
     this.context = context;
@@ -28,8 +31,7 @@ final class GatewayOpening {
 
   /** Call it once the node has joined. */
   void start() {
-    long endNanos = context.nowNanos() + LONGEST_NANOS;
-    look(endNanos);
+    look(context.nowNanos() + LONGEST_NANOS);
   }
 
   /** Any thread may ask. */
@@ -37,19 +39,32 @@ final class GatewayOpening {
     return open && context.freshness().confirmedCut() > 0;
   }
 
+  /**
+   * Whether proxies should send it requests though it is cold, since no voter was ready to take
+   * them. That lasts, or the first node to be warm would get them all.
+   */
+  boolean isNeeded() {
+    needed = needed || otherVoters().allMatch(this::isSurelyUnready);
+    return needed;
+  }
+
+  private boolean isSurelyUnready(NodeId voter) {
+    Peers peers = context.peers();
+    return peers.isSilent(voter) || (!peers.hasSaidReady(voter) && peers.isStarting(voter));
+  }
+
   private void look(long endNanos) {
-    open = heart.hasCaughtUp() || context.nowNanos() - endNanos > 0 || someVoterIsReady();
+    open =
+        heart.hasCaughtUp()
+            || otherVoters().anyMatch(context.peers()::hasSaidReady)
+            || context.nowNanos() - endNanos > 0;
     if (!open) {
       context.loop().schedule(LOOK_NANOS, () -> look(endNanos));
     }
   }
 
-  private boolean someVoterIsReady() {
-    for (NodeId voter : context.map().header().voters().current()) {
-      if (context.peers().hasSaidReady(voter)) {
-        return true;
-      }
-    }
-    return false;
+  private Stream<NodeId> otherVoters() {
+    return context.map().header().voters().current().stream()
+        .filter(voter -> !voter.equals(context.self()));
   }
 }

@@ -191,10 +191,6 @@ public final class Node {
     service.listenNanos = Tuning.SECONDS;
   }
 
-  public boolean hasCaughtUp() {
-    return service.caughtUp;
-  }
-
   public void endWarmUp() {
     service.warming = false;
   }

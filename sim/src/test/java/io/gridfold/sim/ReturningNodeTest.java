@@ -42,14 +42,15 @@ class ReturningNodeTest {
     write();
     scene.ask(member);
     assertEquals(BURST, answeredOfABurst(member));
-    assertFalse(started.getLast().hasCaughtUp());
+    assertTrue(member.service().orElseThrow().whyUnready().contains("catching up"));
     assertTrue(scene.rig.history().check().exact() > 0);
   }
 
   @Test
   void nobodySearchesThereUntilItIsWarm() {
     restartCold(List.of(member));
-    assertTrue(started.getLast().hasCaughtUp());
+    assertEquals("this node is warming up", member.service().orElseThrow().whyUnready());
+    assertFalse(member.serves());
     var reads = new ArrayList<TileMessage.Read>();
     scene.swallow((to, message) ->
         to.equals(member.host()) && message instanceof TileMessage.Read read && !reads.add(read));
@@ -68,6 +69,7 @@ class ReturningNodeTest {
   @Test
   void itSearchesIfNoOtherIsFitter() {
     restartCold(scene.nodes());
+    assertTrue(member.serves());
     assertEquals(BURST, answeredOfABurst(member));
 
     long before = searchedWhole();
