@@ -19,8 +19,8 @@ public final class Traffic {
       this(lonE7, latE7, timeMillis, weight, 0);
     }
 
-    public Point searchedBy(double cores) {
-      return new Point(lonE7, latE7, timeMillis, weight, cores);
+    public Point weighed(double factor, double cores) {
+      return new Point(lonE7, latE7, timeMillis, weight * factor, cores);
     }
   }
 

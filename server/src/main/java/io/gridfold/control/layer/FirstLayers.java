@@ -15,9 +15,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Draws a dataset's first layer. The load of many nodes would swamp one tile, which must then still
- * hand its rows over. So there the first write's places draw it: as the dataset is created, or in
- * place of the lone tile of one that was created empty.
+ * Draws a dataset's first layer from the places of its first writes: as the dataset is created, or
+ * in place of the lone tile of one that was created empty.
  */
 public final class FirstLayers implements Policy {
   private final Context context;
@@ -48,9 +47,7 @@ public final class FirstLayers implements Policy {
       Draft draft, int dataset, Tile.Stage stage, List<Place> places, LayerPlacer placer) {
     var points =
         places.stream().map(at -> new Traffic.Point(at.lonE7(), at.latE7(), 0, 1)).toList();
-    int nodes = draft.map.nodes().size();
-    int most = nodes < FirstPlaces.LEAST_NODES ? 1 : Math.min(TileCounts.FEW_TILES, nodes);
-    int tiles = Math.min(most, points.size() / FirstPlaces.FOR_A_TILE);
+    int tiles = Math.min(placer.counts().most(), points.size() / FirstPlaces.FOR_A_TILE);
     List<Box> boxes = LayerDrawing.of(Box.ALL, points, tiles).boxes();
     var sets =
         placer.place(dataset, List.of(), Collections.nCopies(boxes.size(), LayerPlacer.NEW_TILE));

@@ -1,141 +1,111 @@
 package io.gridfold.control.layer;
 
 import io.gridfold.control.health.LastHeartbeats;
-import io.gridfold.control.health.Traffic.Point;
 import io.gridfold.control.placement.MovePlan;
 import io.gridfold.control.placement.Placement;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.map.Halves;
 import io.gridfold.ledger.map.Shape;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Says whether a dataset's busiest {@link OldLayer} is uneven, too fine, too large or misplaced,
- * and has been for long enough to be believed. Owned by the main loop.
+ * Says which of one dataset's tiles are too heavy, too light or misplaced, and have been for long
+ * enough to be believed. Each question counts as one look. Owned by the main loop.
  */
-public final class LayerJudge {
+final class LayerJudge {
   /** A tile with this many times its share is too heavy. */
-  static final double UNEVEN = 1.9;
+  private static final double UNEVEN = 1.9;
 
-  public static final double HEAVY = 8;
+  /** Tiles that have up to this many shares together may be joined. */
+  private static final double JOINED = 1.4;
+
   private static final int TOO_FINE = 3;
   private static final int PATIENT_LOOKS = 60;
 
-  /**
-   * What is wrong with an old layer.
-   *
-   * @param count the tiles that it should have
-   * @param misplaced whether other nodes would share its work far better
-   */
-  record Verdict(int count, boolean uneven, boolean fine, boolean large, boolean misplaced) {}
-
   private final Context context;
   private final LastHeartbeats heartbeats;
-  private final TileCounts counts;
-  private final Map<Integer, Integer> looksAmiss = new HashMap<>();
-  private final Map<Integer, Integer> looksMisplaced = new HashMap<>();
+  private Map<Shape, Integer> looksHeavy = Map.of();
+  private int looksFine;
+  private int looksMisplaced;
 
-  LayerJudge(Context context, LastHeartbeats heartbeats, TileCounts counts) {
+  LayerJudge(Context context, LastHeartbeats heartbeats) {
     this.context = context;
     this.heartbeats = heartbeats;
-    this.counts = counts;
   }
 
-  /** Null if the old layer should stay as it is. */
-  @Nullable Verdict judge(int dataset, OldLayer old) {
-    List<Shape> layer = old.shapes();
-    List<Tile> tiles = tiles(layer);
-    int count =
-        Math.min(Math.min(counts.most(), counts.wanted(old.weight())), counts.earned(tiles));
-    double heaviest = old.heaviest();
-    double tooHeavy = UNEVEN * old.weight() / count;
-    // Each layer costs every query that spans it, so a tile that one core can well carry is left
-    // alone.
-    boolean uneven =
-        old.points().values().stream().mapToInt(List::size).sum() >= 8 * count
-            && heaviest > tooHeavy
-            && (heaviest > HEAVY * context.tuning().tileRowsPerSecond()
-                || 2 * layer.size() <= count);
-    boolean fine = layer.size() > TOO_FINE * count;
-    int looks = fine || uneven ? looksAmiss.merge(dataset, 1, Integer::sum) : 0;
-    if (looks == 0) {
-      looksAmiss.remove(dataset);
+  /**
+   * The heaviest first. Each division costs the queries that span it, so a tile that its nodes can
+   * well carry is left alone, unless most rows go to such tiles.
+   */
+  List<Shape> heavy(Feed feed, TileCounts counts) {
+    double tooHeavy = UNEVEN * feed.share();
+    var heavy = feed.points().keySet().stream().filter(one -> feed.weight(one) > tooHeavy).toList();
+    boolean coarse = 2 * heavy.stream().mapToDouble(feed::weight).sum() > feed.weight();
+    var looks = new HashMap<Shape, Integer>();
+    for (Shape shape : heavy) {
+      if (coarse
+          || looksHeavy.containsKey(shape)
+          || counts.outgrowsItsNodes(feed.tile(shape), feed.weight(shape))) {
+        looks.put(shape, looksHeavy.getOrDefault(shape, 0) + 1);
+      }
     }
-    // A lull is no reason to coarsen a layer, nor a burst of late rows to redraw a closed one. And
-    // a sample is noisy, so only gross unevenness is believed at once.
-    fine &= looks > PATIENT_LOOKS;
-    // Where a new layer would land on cold nodes, a backlog that is being caught up is waited out:
-    // it makes every tile heavy alike.
-    boolean wary = context.hasManySmallNodes();
-    boolean gross =
-        heaviest > 2 * tooHeavy * (wary ? Math.max(1, (double) count / layer.size()) : 1)
-            || layer.size() == 1;
-    uneven &=
-        (gross && old.span().untilMillis() == Box.FOREVER)
-            || looks > (wary ? 2 * PATIENT_LOOKS : PATIENT_LOOKS / 8);
-    boolean large = layer.stream().anyMatch(shape -> rows(shape) > context.tuning().tileMaxRows());
-    if (isMisplaced(dataset, tiles)) {
-      looksMisplaced.merge(dataset, 1, Integer::sum);
-    } else {
-      looksMisplaced.computeIfPresent(dataset, (_, before) -> before > 1 ? before - 1 : null);
+    looksHeavy = looks;
+    // A sample is noisy, and a burst of late rows is no reason to divide a closed tile.
+    return heavy.stream()
+        .filter(shape -> looks.containsKey(shape) && feed.isWellSampled())
+        .filter(shape ->
+            looks.getOrDefault(shape, 0) > PATIENT_LOOKS / 8
+                || (shape.box().untilMillis() == Box.FOREVER
+                    && (feed.weight(shape) > 2 * tooHeavy || feed.points().size() == 1)))
+        .sorted(Comparator.comparingDouble(shape -> -feed.weight(shape)))
+        .toList();
+  }
+
+  /** The groups of open tiles that should each become one. A lull is no reason to join them. */
+  List<List<Shape>> light(Feed feed, OldLayer old, TileCounts counts) {
+    int most = Math.min(TOO_FINE * feed.count(), counts.most() * 3 / 2);
+    var groups =
+        old.span().untilMillis() == Box.FOREVER
+                && (old.shapes().size() > most || looksFine > PATIENT_LOOKS)
+            ? lightSubtrees(feed, old.shapes()).toList()
+            : List.<List<Shape>>of();
+    looksFine = groups.isEmpty() ? 0 : looksFine + 1;
+    return looksFine > PATIENT_LOOKS ? groups : List.of();
+  }
+
+  private static Stream<List<Shape>> lightSubtrees(Feed feed, List<Shape> shapes) {
+    if (shapes.size() < 2) {
+      return Stream.of();
     }
-    boolean misplaced = looksMisplaced.getOrDefault(dataset, 0) > PATIENT_LOOKS / 2;
-    return uneven || fine || large || misplaced
-        ? new Verdict(count, uneven, fine, large, misplaced)
-        : null;
+    if (shapes.stream().mapToDouble(feed::weight).sum() <= JOINED * feed.share()) {
+      return Stream.of(shapes);
+    }
+    Halves halves = Halves.of(shapes);
+    return Stream.concat(lightSubtrees(feed, halves.low()), lightSubtrees(feed, halves.high()));
   }
 
-  /** Tiles that are hardly written are cheap to copy, so the {@code Balancer} moves those. */
-  private boolean isMisplaced(int dataset, List<Tile> tiles) {
-    double most =
-        tiles.stream()
-            .mapToDouble(tile -> heartbeats.activity(tile).rowsPerSecond())
-            .max()
-            .orElseThrow();
-    return context.map().nodes().size() > Placement.COPIES
-        && Placement.Heat.of(most, 0, context.tuning()).writing() > MovePlan.WARM_CORES
-        && LayerPlacer.of(context, heartbeats)
-            .isMisplaced(dataset, tiles, LayerPlacer.of(context, heartbeats));
+  /**
+   * Whether other nodes would share the layer's work far better. Tiles that are hardly written are
+   * cheap to copy, so the {@code Balancer} moves those.
+   */
+  boolean isMisplaced(int dataset, List<Tile> layer, Placement placement) {
+    boolean misplaced =
+        context.map().nodes().size() > Placement.COPIES
+            && layer.stream()
+                .anyMatch(tile -> placement.heatOf(tile).writing() > MovePlan.WARM_CORES)
+            && new LayerPlacer(context, placement)
+                .isMisplaced(dataset, layer, LayerPlacer.of(context, heartbeats));
+    looksMisplaced = Math.max(0, looksMisplaced + (misplaced ? 1 : -1));
+    return looksMisplaced > PATIENT_LOOKS / 2;
   }
 
-  /** Starts counting afresh. */
-  void forget(int dataset) {
-    looksAmiss.remove(dataset);
-    looksMisplaced.remove(dataset);
-  }
-
-  void keepOnly(Set<Integer> datasets) {
-    looksAmiss.keySet().retainAll(datasets);
-    looksMisplaced.keySet().retainAll(datasets);
-  }
-
-  long rows(Shape shape) {
-    return heartbeats.activity(tile(shape)).load().rows();
-  }
-
-  private Tile tile(Shape shape) {
-    return Objects.requireNonNull(context.map().tile(shape.tile()));
-  }
-
-  List<Tile> tiles(List<Shape> shapes) {
-    return shapes.stream().map(this::tile).toList();
-  }
-
-  /** The layer's sample, with each tile's searches shared among its points. */
-  List<Point> searchedPoints(OldLayer old) {
-    var searched = new ArrayList<Point>();
-    old.points()
-        .forEach((shape, points) -> {
-          double each = heartbeats.activity(tile(shape)).queryCores() / points.size();
-          points.forEach(point -> searched.add(point.searchedBy(each)));
-        });
-    return searched;
+  void onPlaced() {
+    looksMisplaced = 0;
   }
 }

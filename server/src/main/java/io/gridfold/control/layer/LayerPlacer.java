@@ -1,8 +1,10 @@
 package io.gridfold.control.layer;
 
 import io.gridfold.control.health.LastHeartbeats;
+import io.gridfold.control.placement.NodeLists;
 import io.gridfold.control.placement.Placement;
 import io.gridfold.control.placement.Placement.Heat;
+import io.gridfold.control.placement.Placement.Measure;
 import io.gridfold.control.placement.ReplicaSets;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
@@ -13,9 +15,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a layer's tiles their nodes. In k-d order the tiles go once round the circle of {@link
@@ -45,6 +46,10 @@ public final class LayerPlacer {
   private final Placement placement;
   private final ReplicaSets sets;
 
+  TileCounts counts() {
+    return new TileCounts(context, placement);
+  }
+
   static LayerPlacer of(Context context, LastHeartbeats heartbeats) {
     return new LayerPlacer(context, Placement.withTiles(context, heartbeats));
   }
@@ -59,10 +64,10 @@ public final class LayerPlacer {
   boolean isMisplaced(int dataset, List<Tile> layer, LayerPlacer other) {
     List<Heat> heats = heats(layer);
     return busiest(layer, heats, layer.stream().map(Tile::replicas).toList())
-        > MISPLACED * busiest(layer, heats, other.place(dataset, layer, heats));
+        > MISPLACED * busiest(layer, heats, other.placeAnew(dataset, layer));
   }
 
-  List<Heat> heats(List<Tile> layer) {
+  private List<Heat> heats(List<Tile> layer) {
     return layer.stream().map(placement::heatOf).toList();
   }
 
@@ -76,35 +81,74 @@ public final class LayerPlacer {
     return kept;
   }
 
-  /** The sets for tiles of these heats, which take over from the old ones. */
+  List<List<NodeId>> placeAnew(int dataset, List<Tile> old) {
+    return place(dataset, old, heats(old), old.stream().map(Tile::replicas).toList());
+  }
+
   List<List<NodeId>> place(int dataset, List<Tile> old, List<Heat> heats) {
+    return place(dataset, old, heats, Collections.nCopies(heats.size(), List.of()));
+  }
+
+  /**
+   * The sets for tiles of these heats, which take over from the old ones.
+   *
+   * @param homes the nodes that have held each tile's place until now
+   */
+  List<List<NodeId>> place(
+      int dataset, List<Tile> old, List<Heat> heats, List<List<NodeId>> homes) {
+    if (heats.size() <= Math.max(1, sets.nodeCount() / Placement.COPIES)) {
+      old.forEach(placement::cool);
+      return apart(heats, homes);
+    }
     List<List<NodeId>> runs = bestRuns(dataset, old, heats);
-    Set<NodeId> warm = warmNodes(old);
-    // A few tiles that can each have nodes of their own take the idlest.
-    boolean inRuns =
-        heats.size() > Math.clamp(sets.nodeCount() / Placement.COPIES, 1, TileCounts.FEW_TILES)
-            && (warm.isEmpty()
-                || runs.stream().allMatch(set -> set.stream().filter(warm::contains).count() > 1));
     old.forEach(placement::cool);
     var placed = new ArrayList<List<NodeId>>();
     for (int i = 0; i < heats.size(); i++) {
-      placed.add(
-          inRuns
-              ? take(placement.mend(runs.get(i)), heats.get(i))
-              : take(placement.fillAround(warm), NEW_TILE));
+      placed.add(take(placement.mend(runs.get(i)), heats.get(i)));
     }
     return placed;
   }
 
   /**
-   * The nodes that should hold most replicas of the next tiles. A small node that has held none has
-   * compiled none of the store, and one tile with two such replicas would hold up every write. A
-   * few tiles' nodes are too few to start from.
+   * Tiles that can each have nodes of their own take the idlest. But first they take turns to keep
+   * those of their homes that are about as idle: their code is warm, and a window over the old tile
+   * and the new is then in one place.
    */
-  private Set<NodeId> warmNodes(List<Tile> old) {
-    return context.hasManySmallNodes() && old.size() >= TileCounts.FEW_TILES
-        ? old.stream().flatMap(tile -> tile.replicas().stream()).collect(Collectors.toSet())
-        : Set.of();
+  private List<List<NodeId>> apart(List<Heat> heats, List<List<NodeId>> homes) {
+    var placed = new ArrayList<>(Collections.nCopies(heats.size(), List.<NodeId>of()));
+    for (int turn = 0; turn < Placement.COPIES * heats.size(); turn++) {
+      int tile = turn % heats.size();
+      double cores = expectedCores(heats.get(tile));
+      if (idleHome(homes.get(tile), placed.get(tile), cores) instanceof NodeId home) {
+        placed.set(tile, NodeLists.with(placed.get(tile), home));
+        placement.addTile(home, cores, 0);
+      }
+    }
+    for (int tile = 0; tile < heats.size(); tile++) {
+      double cores = expectedCores(heats.get(tile));
+      List<NodeId> set = placement.mend(placement.fill(placed.get(tile), Measure.HEAT));
+      placed.get(tile).forEach(home -> placement.addTile(home, -cores, 0));
+      set.forEach(node -> placement.addTile(node, cores, 0));
+      placed.set(tile, set);
+    }
+    return placed;
+  }
+
+  private static double expectedCores(Heat heat) {
+    return Math.max(heat.coresOfEach(Placement.COPIES), NEW_TILE.coresOfEach(Placement.COPIES));
+  }
+
+  /** The idlest further home, if it is less than half such a tile busier than the idlest node. */
+  private @Nullable NodeId idleHome(List<NodeId> homes, List<NodeId> beside, double cores) {
+    if (homes.isEmpty()
+        || !(placement.next(beside, _ -> true, Measure.HEAT) instanceof NodeId idlest)) {
+      return null;
+    }
+    return homes.stream()
+        .filter(home -> !beside.contains(home) && placement.isFit(placement.info(home)))
+        .filter(home -> placement.load(home, Measure.HEAT) < placement.heatWith(idlest, cores / 2))
+        .min(Comparator.comparingDouble(home -> placement.load(home, Measure.HEAT)))
+        .orElse(null);
   }
 
   private List<NodeId> take(List<NodeId> set, Heat heat) {

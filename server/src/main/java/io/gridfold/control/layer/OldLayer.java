@@ -20,12 +20,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param span their place and time. No tile that overlaps it ends later, so a layer that takes over
  *     the rest of it from some time on leaves no hole
- * @param points the sampled points in those of them that have any
  */
-record OldLayer(Box span, List<Shape> shapes, Map<Shape, List<Point>> points) {
+record OldLayer(Box span, List<Shape> shapes) {
   /** The old layer that takes the most of these points, or null if no tile takes any. */
-  static @Nullable OldLayer busiest(Tiling tiling, List<Point> points) {
-    Map<Shape, List<Point>> byTile = byTile(tiling, points);
+  static @Nullable OldLayer busiest(Tiling tiling, Map<Shape, List<Point>> byTile) {
     if (byTile.isEmpty()) {
       return null;
     }
@@ -33,23 +31,23 @@ record OldLayer(Box span, List<Shape> shapes, Map<Shape, List<Point>> points) {
     byTile.forEach((shape, its) ->
         byEnd.merge(shape.box().untilMillis(), LayerDrawing.weight(its), Double::sum));
     long until = Collections.max(byEnd.entrySet(), Map.Entry.comparingByValue()).getKey();
-    byTile.keySet().removeIf(shape -> shape.box().untilMillis() != until);
     var shapes =
         tiling
             .during(until - 1, until)
             .filter(shape -> shape.box().untilMillis() == until)
             .toList();
     long from = shapes.stream().mapToLong(shape -> shape.box().fromMillis()).min().orElseThrow();
-    var old = new OldLayer(Box.ALL.during(from, until), shapes, byTile);
+    var old = new OldLayer(Box.ALL.during(from, until), shapes);
     if (tiling.overlapping(old.span).stream()
         .allMatch(shape -> shape.box().untilMillis() <= until)) {
       return old;
     }
-    return old.only(old.heaviestShape());
-  }
-
-  OldLayer only(Shape one) {
-    return new OldLayer(one.box(), List.of(one), Map.of(one, pointsIn(one)));
+    Shape heaviest =
+        Collections.max(
+            shapes,
+            Comparator.comparingDouble(
+                shape -> LayerDrawing.weight(byTile.getOrDefault(shape, List.of()))));
+    return new OldLayer(heaviest.box(), List.of(heaviest));
   }
 
   static Map<Shape, List<Point>> byTile(Tiling tiling, List<Point> points) {
@@ -61,25 +59,5 @@ record OldLayer(Box span, List<Shape> shapes, Map<Shape, List<Point>> points) {
           portion.shape(), Arrays.stream(portion.rows()).sorted().mapToObj(points::get).toList());
     }
     return byTile;
-  }
-
-  List<Point> pointsIn(Shape shape) {
-    return points.getOrDefault(shape, List.of());
-  }
-
-  double weight(Shape shape) {
-    return LayerDrawing.weight(pointsIn(shape));
-  }
-
-  double weight() {
-    return points.values().stream().mapToDouble(LayerDrawing::weight).sum();
-  }
-
-  double heaviest() {
-    return weight(heaviestShape());
-  }
-
-  private Shape heaviestShape() {
-    return Collections.max(points.keySet(), Comparator.comparingDouble(this::weight));
   }
 }

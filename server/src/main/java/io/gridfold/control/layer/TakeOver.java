@@ -11,9 +11,10 @@ import java.util.Arrays;
 record TakeOver(Context context, Traffic traffic) {
   /**
    * For rows that come in time order, just ahead of them, so that few must be handed over.
-   * Otherwise their median, which halves the layer.
+   * Otherwise the start of a small span, which leaves good tiles for later rows, or their median,
+   * which halves it.
    */
-  long millis(int dataset, Box span) {
+  long millis(int dataset, Box span, boolean small) {
     long[] times = times(dataset, span);
     int count = times.length;
     if (count < 4) {
@@ -23,7 +24,7 @@ record TakeOver(Context context, Traffic traffic) {
         quantile(times, count * 3 / 4, count, 0.3) > quantile(times, 0, count / 4, 0.7);
     return advancing
         ? quantile(times, count * 3 / 4, count, 0.8) + leadMillis()
-        : quantile(times, 0, count, 0.5);
+        : small ? span.fromMillis() : quantile(times, 0, count, 0.5);
   }
 
   /**
@@ -41,8 +42,13 @@ record TakeOver(Context context, Traffic traffic) {
             + leadMillis();
   }
 
+  /** How far ahead of a feed new tiles begin. */
+  long leadNanos() {
+    return context.tuning().retileNanos() / 5;
+  }
+
   private long leadMillis() {
-    return context.tuning().retileNanos() / 5 / Tuning.MILLIS;
+    return leadNanos() / Tuning.MILLIS;
   }
 
   private long[] times(int dataset, Box span) {

@@ -1,49 +1,75 @@
 package io.gridfold.control.layer;
 
-import io.gridfold.control.health.LastHeartbeats;
+import io.gridfold.control.placement.Placement;
+import io.gridfold.control.placement.Spares;
+import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.Tile;
 import java.util.List;
 
-/** How many tiles a layer should have. Owned by the main loop. */
-record TileCounts(Context context, LastHeartbeats heartbeats) {
-  static final int FEW_TILES = 12;
+/** How many tiles a load should have, and how much one tile may take. It lives for one plan. */
+public final class TileCounts {
+  /** A tile on a large node may take this many times the rows that a new one is sized for. */
+  public static final double HEAVY = 8;
 
-  int wanted(double rowsPerSecond) {
-    return (int) Math.max(1, Math.ceil(rowsPerSecond / context.tuning().tileRowsPerSecond()));
+  /** A small cluster may have a tile for each core, up to so many. */
+  private static final int FEW_TILES = 12;
+
+  private final Context context;
+  private final Placement placement;
+  private final List<NodeInfo> working;
+
+  TileCounts(Context context, Placement placement) {
+    this.context = context;
+    this.placement = placement;
+    working =
+        context.map().nodes().stream()
+            .filter(node -> node.isUp() && !placement.isSpared(node.id(), Placement.Measure.HEAT))
+            .toList();
   }
 
   /**
-   * The sample counts a row each time that it is sent, so a backlog that is retried looks like a
-   * huge feed. More than a few tiles help only if those that there are really store that much. A
-   * lone tile is excused, unless nodes are small and each holder more is a cold process more.
+   * Searches can double the count, while each tile can still have nodes of its own. Beyond that,
+   * readers spread them.
    */
-  int earned(List<Tile> tiles) {
-    double stored =
-        tiles.stream().mapToDouble(tile -> heartbeats.activity(tile).rowsPerSecond()).sum();
-    return tiles.size() == 1 && !context.tuning().isSmall()
-        ? Integer.MAX_VALUE
-        : Math.max(Math.max(FEW_TILES, tiles.size()), wanted(2 * stored));
+  int wanted(double rowsPerSecond, double searchingCores) {
+    double forRows = rowsPerSecond / context.tuning().tileRowsPerSecond();
+    double forSearches =
+        Math.min(
+            searchingCores / LayerPlacer.NEW_TILE.searching(),
+            Math.min(2 * forRows, Math.floor((double) working.size() / Placement.COPIES)));
+    return Math.clamp((long) Math.ceil(Math.max(forRows, forSearches)), 1, most());
+  }
+
+  /** Enough replicas to keep every core writing. More would add messages and no speed. */
+  int most() {
+    int cores = working.stream().mapToInt(node -> Math.min(node.cores(), 8)).sum();
+    return Math.max(Math.clamp(cores, 4, FEW_TILES), cores / 2);
+  }
+
+  /** Whether so many rows and the tile's searches are together too much for one of its nodes. */
+  boolean outgrowsItsNodes(Tile tile, double rowsPerSecond) {
+    double searching = placement.heatOf(tile).searching() / tile.replicas().size();
+    return tile.replicas().stream()
+        .anyMatch(node ->
+            rowsPerSecond / mostRowsPerSecond(node) + searching / placement.tileCores(node) > 1);
   }
 
   /**
    * Most boxes in a crowd meet half of its pieces, and in a large cluster each piece then costs a
    * message. So they are half as heavy as a tile may be, and readers spread their searches.
    */
-  double leastPieceRowsPerSecond() {
-    return context.map().isLarge() && !context.tuning().isSmall()
-        ? LayerJudge.HEAVY / 2 * context.tuning().tileRowsPerSecond()
+  double leastPieceRowsPerSecond(Tile tile) {
+    return context.map().isLarge()
+        ? tile.replicas().stream().mapToDouble(this::mostRowsPerSecond).min().orElse(0) / 2
         : 0;
   }
 
-  /** Enough replicas to keep every core writing. More would add messages and no speed. */
-  int most() {
-    int cores =
-        context.map().nodes().stream()
-            .filter(NodeInfo::isUp)
-            .mapToInt(node -> Math.min(node.cores(), 8))
-            .sum();
-    return Math.max(Math.clamp(cores, 4, FEW_TILES), cores / 2);
+  /** What one thread writes with time to spare, and whose recent rows fit the node's memory. */
+  private double mostRowsPerSecond(NodeId node) {
+    return Math.min(
+        HEAVY * context.tuning().tileRowsPerSecond(),
+        Spares.rowsPerSecondInMemory(placement.info(node)) / context.tuning().rowWeight());
   }
 }

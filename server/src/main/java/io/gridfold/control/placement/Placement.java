@@ -166,7 +166,12 @@ public final class Placement {
     return load(node, Measure.HEAT) + cores / Math.max(1, info(node).cores());
   }
 
-  /** The cores that a node has for tiles. */
+  /** The cores that a node has for tiles, if it is as quick as any and no voter. */
+  public double tileCores(NodeId node) {
+    return Math.max(1, info(node).cores()) * TILES_SHARE;
+  }
+
+  /** The cores that this node has for tiles. */
   private double room(NodeId node) {
     return Math.max(1, info(node).cores()) * Math.max(0.01, TILES_SHARE - loadOf(node).ownHeat);
   }
@@ -252,18 +257,6 @@ public final class Placement {
       set.add(node);
     }
     return set;
-  }
-
-  /** A new set with a majority of these nodes, unless that would be a worse one. */
-  public List<NodeId> fillAround(Set<NodeId> preferred) {
-    var start = new ArrayList<NodeId>();
-    for (NodeId node;
-        !preferred.isEmpty()
-            && start.size() < COPIES - 1
-            && (node = next(start, preferred::contains, Measure.HEAT)) != null; ) {
-      start.add(node);
-    }
-    return mend(fill(start, Measure.HEAT));
   }
 
   /** Makes a set as good as any, and keeps as many of its first nodes as it can. */

@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -20,7 +19,7 @@ import java.util.function.Predicate;
  * core does that work. More join them when their rows need more memory. The spares are gateways,
  * hold history, and step in for a node that fails.
  */
-final class Spares {
+public final class Spares {
   /** A node keeps the recent rows of so large a feed in each MiB of its memory. */
   private static final double ROWS_PER_SECOND_A_MIB = 100;
 
@@ -59,9 +58,15 @@ final class Spares {
             .sum();
     int needed = 0;
     for (; needed < nodes.size() && rowsPerSecond > 0; needed++) {
-      long memoryMib = Objects.requireNonNull(nodes.get(needed).share()).memoryMib();
-      rowsPerSecond -= ROWS_PER_SECOND_A_MIB * (double) memoryMib;
+      rowsPerSecond -= rowsPerSecondInMemory(nodes.get(needed));
     }
     return needed;
+  }
+
+  /** The feed whose recent rows fill the node's memory, if that is known. */
+  public static double rowsPerSecondInMemory(NodeInfo node) {
+    return node.share() instanceof MachineShare share
+        ? ROWS_PER_SECOND_A_MIB * (double) share.memoryMib()
+        : Double.POSITIVE_INFINITY;
   }
 }

@@ -5,7 +5,7 @@ import static io.gridfold.control.placement.NodeLists.without;
 
 import io.gridfold.control.health.Absences;
 import io.gridfold.control.health.LastHeartbeats;
-import io.gridfold.control.layer.LayerJudge;
+import io.gridfold.control.layer.TileCounts;
 import io.gridfold.control.placement.Agenda;
 import io.gridfold.control.placement.Draft;
 import io.gridfold.control.placement.MovePlan;
@@ -258,7 +258,7 @@ public final class ReplicaPolicy implements Policy {
   private boolean isOutgrown(MovePlan plan, Tile tile) {
 
     return tile.box().untilMillis() == Box.FOREVER
-        && (usualTiles(plan.placement.activity(tile).rowsPerSecond()) > LayerJudge.HEAVY
+        && (usualTiles(plan.placement.activity(tile).rowsPerSecond()) > TileCounts.HEAVY
             || !tile.replicas().stream().allMatch(heartbeats::keepsUp));
   }
 

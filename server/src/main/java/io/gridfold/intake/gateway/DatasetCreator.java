@@ -7,7 +7,6 @@ import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage.AdminCommand.Place;
 import io.gridfold.ledger.LeaderMessage.FirstPlaces;
-import io.gridfold.reading.Rows;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -16,15 +15,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Holds the writes to a dataset that does not exist, while it is created, and those to an empty one
  * while it gets its first layer. Owned by the main loop.
  */
 final class DatasetCreator {
-  private static final int MOST_PLACES = 1_024;
-
   /** Past this, the writes go to the lone tile, well before their clients give up. */
   private static final long LAYER_NANOS = 1_500 * Tuning.MILLIS;
 
@@ -53,27 +49,37 @@ final class DatasetCreator {
     }
     List<Write> waiting = awaitingDataset.computeIfAbsent(name, _ -> new ArrayList<>());
     waiting.add(write);
-    if (waiting.size() == 1) {
-      var created = new CompletableFuture<Long>();
-      Runnable retry =
-          () -> {
-            awaitingDataset.remove(name);
-            release(waiting);
-          };
-      context
-          .loop()
-          .after(
-              created,
-              _ -> retry.run(),
-              failure -> {
-                if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
-                  waiting.forEach(other -> other.done().completeExceptionally(refusal));
-                }
-                retry.run();
-              });
-      commands.createIfMissing(
-          name, write.measurements(), places(write.rows()), write.sending(), created);
+    if (waiting.size() > 1) {
+      return;
     }
+    if (FirstWrites.canDraw(write)) {
+      context.loop().schedule(FirstWrites.WATCH_NANOS, () -> create(write, waiting));
+    } else {
+      create(write, waiting);
+    }
+  }
+
+  private void create(Write first, List<Write> waiting) {
+    String name = first.dataset();
+    var created = new CompletableFuture<Long>();
+    Runnable retry =
+        () -> {
+          awaitingDataset.remove(name);
+          release(waiting);
+        };
+    context
+        .loop()
+        .after(
+            created,
+            _ -> retry.run(),
+            failure -> {
+              if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
+                waiting.forEach(other -> other.done().completeExceptionally(refusal));
+              }
+              retry.run();
+            });
+    commands.createIfMissing(
+        name, first.measurements(), FirstWrites.places(context, waiting), first.sending(), created);
   }
 
   private void refuseIfStillAhead(Write write) {
@@ -86,16 +92,27 @@ final class DatasetCreator {
 
   /** Says whether it has taken the write, to give it back once the dataset has a layer. */
   boolean holdsForLayer(int dataset, Write write) {
-    if (!begun.get(dataset) && write.rows().size() >= 2 * FirstPlaces.FOR_A_TILE) {
+    if (!begun.get(dataset) && FirstWrites.canDraw(write)) {
       begun.set(dataset);
-      List<Place> places = places(write.rows());
-      if (FirstPlaces.areWanted(dataset, context) && places.stream().distinct().count() > 1) {
-        context.sendToLeader(new FirstPlaces(dataset, places));
-        awaitingLayer.put(dataset, new ArrayList<>());
-        awaitLayer(dataset, context.nowNanos() + LAYER_NANOS);
+      if (FirstPlaces.areWanted(dataset, context)) {
+        var watched = new ArrayList<Write>();
+        awaitingLayer.put(dataset, watched);
+        long deadlineNanos = context.nowNanos() + LAYER_NANOS;
+        context
+            .loop()
+            .schedule(FirstWrites.WATCH_NANOS, () -> askForLayer(dataset, watched, deadlineNanos));
       }
     }
     return awaitingLayer.get(dataset) instanceof List<Write> waiting && waiting.add(write);
+  }
+
+  private void askForLayer(int dataset, List<Write> watched, long deadlineNanos) {
+    List<Place> places = FirstWrites.places(context, watched);
+    boolean asks = places.size() > FirstPlaces.FOR_A_TILE && places.stream().distinct().count() > 1;
+    if (asks) {
+      context.sendToLeader(new FirstPlaces(dataset, places));
+    }
+    awaitLayer(dataset, asks ? deadlineNanos : context.nowNanos());
   }
 
   private void awaitLayer(int dataset, long deadlineNanos) {
@@ -108,12 +125,5 @@ final class DatasetCreator {
 
   private void release(List<Write> waiting) {
     waiting.stream().filter(write -> !write.done().isDone()).forEach(tryAgain);
-  }
-
-  private static List<Place> places(Rows rows) {
-    return IntStream.iterate(
-            0, row -> row < rows.size(), row -> row + Math.ceilDiv(rows.size(), MOST_PLACES))
-        .mapToObj(row -> new Place(rows.lonE7()[row], rows.latE7()[row]))
-        .toList();
   }
 }

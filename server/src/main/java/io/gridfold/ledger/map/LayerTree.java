@@ -1,13 +1,10 @@
 package io.gridfold.ledger.map;
 
-import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 
 /** The k-d tree whose leaves are one layer's tiles, found again from their boxes. Immutable. */
 final class LayerTree {
@@ -19,14 +16,13 @@ final class LayerTree {
   /** A child is a node's offset in here, or the complement of a shape's place. */
   private final int[] nodes;
 
-  private final List<Shape> shapes;
+  private final List<Shape> shapes = new ArrayList<>();
   private final int root;
   private int used;
 
-  LayerTree(List<Shape> shapes) {
-    this.shapes = shapes;
-    nodes = new int[(shapes.size() - 1) * FIELDS];
-    root = build(IntStream.range(0, shapes.size()).boxed().toList());
+  LayerTree(List<Shape> leaves) {
+    nodes = new int[(leaves.size() - 1) * FIELDS];
+    root = build(leaves);
   }
 
   /**
@@ -67,43 +63,18 @@ final class LayerTree {
     divide(nodes[at + LOW + 1], rows, order, highs, low, until, sink);
   }
 
-  /** Splits along the line that crosses no box and leaves the sides most even. */
-  private int build(List<Integer> members) {
-    int count = members.size();
-    if (count == 1) {
-      return ~members.getFirst();
+  private int build(List<Shape> members) {
+    if (members.size() == 1) {
+      shapes.add(members.getFirst());
+      return ~(shapes.size() - 1);
     }
     int at = used;
     used += FIELDS;
-    List<Integer> best = members;
-    int bestLow = 0;
-    for (int axis = 0; axis < 2; axis++) {
-      ToIntFunction<Box> from = axis == 0 ? Box::lonFromE7 : Box::latFromE7;
-      ToIntFunction<Box> until = axis == 0 ? Box::lonUntilE7 : Box::latUntilE7;
-      var sorted =
-          members.stream()
-              .sorted(Comparator.comparingInt(i -> from.applyAsInt(shapes.get(i).box())))
-              .toList();
-      int reach = Integer.MIN_VALUE;
-      for (int low = 1; low < count; low++) {
-        reach = Math.max(reach, until.applyAsInt(shapes.get(sorted.get(low - 1)).box()));
-        int split = from.applyAsInt(shapes.get(sorted.get(low)).box());
-        if (reach <= split && Math.abs(count - 2 * low) < Math.abs(count - 2 * bestLow)) {
-          best = sorted;
-          bestLow = low;
-          nodes[at + AXIS] = axis;
-          nodes[at + SPLIT] = split;
-        }
-      }
-    }
-    if (bestLow == 0) {
-      throw new IllegalStateException(
-          "the tiles of layer "
-              + shapes.get(members.getFirst()).layer()
-              + " are not the leaves of a k-d tree");
-    }
-    nodes[at + LOW] = build(best.subList(0, bestLow));
-    nodes[at + LOW + 1] = build(best.subList(bestLow, count));
+    Halves halves = Halves.of(members);
+    nodes[at + AXIS] = halves.byLon() ? 0 : 1;
+    nodes[at + SPLIT] = halves.lineE7();
+    nodes[at + LOW] = build(halves.low());
+    nodes[at + LOW + 1] = build(halves.high());
     return at;
   }
 }

@@ -23,7 +23,8 @@ class OldLayerTest {
                 new Shape(2, 1, 1, east),
                 new Shape(3, 1, 3, west.during(100, Box.FOREVER))));
 
-    OldLayer old = OldLayer.busiest(tiling, List.of(new Traffic.Point(-5, 0, 50, 1)));
+    OldLayer old =
+        OldLayer.busiest(tiling, OldLayer.byTile(tiling, List.of(new Traffic.Point(-5, 0, 50, 1))));
 
     assertEquals(closed.box(), old.span());
     assertEquals(List.of(closed), old.shapes());
