@@ -26,15 +26,18 @@ final class Cities {
 
   private final RandomGenerator random;
 
-  /** Where a third of the cars are, and half of the boxes. */
+  /** Where one car in so many is, and half of the boxes. */
   private @Nullable Supplier<Place> busyArea;
+
+  private int busyCarsOneIn = 3;
 
   Cities(RandomGenerator random) {
     this.random = random;
   }
 
   /** The busy area is one district of the largest city. */
-  void gatherCrowd() {
+  void gatherCrowd(int carsOneIn) {
+    busyCarsOneIn = carsOneIn;
     int side = (int) (DISTRICT_KM * KM_E7);
     busyArea = () -> new Place(random.nextInt(side), 400_000_000 + random.nextInt(side));
   }
@@ -46,7 +49,7 @@ final class Cities {
 
   /** One in a hundred is up to a minute late. */
   Reading reading(long nowMillis) {
-    Place place = place(3);
+    Place place = place(busyCarsOneIn);
     long lateMillis = random.nextInt(100) == 0 ? random.nextLong(60_000) : 0;
     return new Reading(
         CARS.get(random.nextInt(CARS.size())),

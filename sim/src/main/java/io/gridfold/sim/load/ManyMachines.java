@@ -12,15 +12,18 @@ import java.util.stream.Stream;
 
 /** The scenarios that try where tiles are placed, on machines of four cores. */
 public enum ManyMachines {
-  /** A third of the cars and half of the queries move into one district. */
+  /** A third of the cars, but 2 million at most, and half of the queries move into one district. */
   CROWD,
-  /** As many move from one band of cities to the next. */
+  /** A third of the cars and half of the queries move from one band of cities to the next. */
   RUSH_HOUR,
   /** The busiest machine dies. */
   LOST_MACHINE,
   /** The whole load begins at once, on a dataset that does not exist. */
-  NEW_DATASET;
+  NEW_DATASET,
+  /** A small node runs on each core. The feed doubles, and then doubles again. */
+  GROWING_FEED;
 
+  private static final int CROWD_ROWS_PER_SECOND = 400_000;
   private static final int HISTORY_SECONDS = 20;
   private static final int FIRST_ROWS = 1_000;
   private static final int PHASE_SECONDS = 8;
@@ -28,12 +31,14 @@ public enum ManyMachines {
   /** Runs it under a multiple of the benchmark's load. A wrong answer throws. */
   public Collapse.Result run(World world, int machines, int scale) {
     var goals = new Goals();
-    try (var site = new Site(world, Size.ofMachines(machines, scale))) {
+    Size size = Size.ofMachines(machines, scale);
+    try (var site = new Site(world, this == GROWING_FEED ? size.withSmallNodes() : size)) {
       switch (this) {
         case CROWD -> crowd(site, goals);
         case RUSH_HOUR -> rushHour(site, goals);
         case LOST_MACHINE -> lostMachine(site, goals);
         case NEW_DATASET -> newDataset(site, goals);
+        case GROWING_FEED -> growingFeed(site, goals);
       }
       site.finish();
       return new Collapse.Result(site.report, goals.misses());
@@ -42,7 +47,7 @@ public enum ManyMachines {
 
   private static void crowd(Site site, Goals goals) {
     settle(site);
-    site.cities.gatherCrowd();
+    site.cities.gatherCrowd(Math.max(3, site.size.rowsPerSecond() / CROWD_ROWS_PER_SECOND));
     goals.serves(measure(site, "gathering", PHASE_SECONDS), 0.99, 2_000, 2_000);
     goals.serves(measure(site, "gathered", PHASE_SECONDS), 0.99, 2_000, 2_000);
     goals.holds(measure(site, "crowded", PHASE_SECONDS / 2));
@@ -93,6 +98,24 @@ public enum ManyMachines {
     goals.holds(measure(site, "started", PHASE_SECONDS / 2));
   }
 
+  /** Only the code that the first load keeps busy is compiled. */
+  private static void growingFeed(Site site, Goals goals) {
+    site.startAsRealProcesses(true);
+    site.hardware.setInstantCompiling(true);
+    createDataset(site);
+    site.feed(site.size.rowsPerSecond(), 0);
+    site.dashboards.setRate(site.size.queriesPerSecond());
+    measure(site, "before", PHASE_SECONDS);
+    site.hardware.setInstantCompiling(false);
+    for (int times = 2; times <= 4; times *= 2) {
+      site.feed(times / 2 * site.size.rowsPerSecond(), 0);
+      goals.serves(
+          measure(site, times + " times, at first", 2 * PHASE_SECONDS), 0.99, 2_000, 2_000);
+      goals.serves(
+          measure(site, times + " times", PHASE_SECONDS / 2), 0.99, 1_000, Goals.QUICK_MILLIS);
+    }
+  }
+
   private static void settle(Site site) {
     createDataset(site);
     site.preload(site.size.rowsPerSecond(), HISTORY_SECONDS);
@@ -125,6 +148,8 @@ public enum ManyMachines {
     site.report.put(name + ": shares in them", 100 * reads[1] / queries);
     site.report.put(
         name + ": layers so far", site.world.meters().count("gridfold_tile_splits_total"));
+    site.report.put(
+        name + ": tiles divided so far", site.world.meters().count("gridfold_hot_tiles_total"));
     site.report.put(
         name + ": copies so far", site.world.meters().count("gridfold_tile_copies_total"));
     return phase;

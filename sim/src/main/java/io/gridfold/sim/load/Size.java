@@ -41,6 +41,20 @@ record Size(
     return new Size(machines, machines, 4, 4, 13_312, scale * 400_000, scale * 2_000, 500, 4);
   }
 
+  /** The same machines and load, with a node of 512 MiB for each core. */
+  Size withSmallNodes() {
+    return new Size(
+        machines * machineCores,
+        machines,
+        machineCores,
+        2,
+        512,
+        rowsPerSecond,
+        queriesPerSecond,
+        rowWeight,
+        writeWeight);
+  }
+
   int rowsAWrite() {
     return 1_000 * writeWeight / rowWeight;
   }
