@@ -165,7 +165,8 @@ public final class Retiler implements Policy {
           Tile tile = latest.tile(shape);
           double piece = Math.max(latest.share(), counts.leastPieceRowsPerSecond(tile));
           int pieces = (int) Math.max(2, Math.round(latest.weight(shape) / piece));
-          long from = takeOver.millis(dataset, shape.box(), isSmall(tile));
+          long from =
+              isSmall(tile) ? shape.box().fromMillis() : takeOver.millis(dataset, shape.box());
           addDivision(changes, latest, tile, from, pieces);
         }
       }
@@ -204,7 +205,7 @@ public final class Retiler implements Policy {
     }
 
     private boolean goOn(Feed feed, Box span, List<Tile> layer, boolean elsewhere) {
-      long from = takeOver.millis(dataset, span, false);
+      long from = takeOver.millis(dataset, span);
       if (from >= span.untilMillis()) {
         return false;
       }
@@ -226,8 +227,9 @@ public final class Retiler implements Policy {
       return placement.rows(tile) > context.tuning().tileMaxRows();
     }
 
+    /** Such a tile hands over all its rows, and so costs no query a further share. */
     private boolean isSmall(Tile tile) {
-      return placement.rows(tile) < context.tuning().tileMaxRows() / 32;
+      return placement.rows(tile) < context.tuning().tileMaxRows() / 256;
     }
   }
 }

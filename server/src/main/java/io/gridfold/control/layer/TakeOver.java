@@ -11,10 +11,9 @@ import java.util.Arrays;
 record TakeOver(Context context, Traffic traffic) {
   /**
    * For rows that come in time order, just ahead of them, so that few must be handed over.
-   * Otherwise the start of a small span, which leaves good tiles for later rows, or their median,
-   * which halves it.
+   * Otherwise their median, which halves the layer.
    */
-  long millis(int dataset, Box span, boolean small) {
+  long millis(int dataset, Box span) {
     long[] times = times(dataset, span);
     int count = times.length;
     if (count < 4) {
@@ -24,7 +23,7 @@ record TakeOver(Context context, Traffic traffic) {
         quantile(times, count * 3 / 4, count, 0.3) > quantile(times, 0, count / 4, 0.7);
     return advancing
         ? quantile(times, count * 3 / 4, count, 0.8) + leadMillis()
-        : small ? span.fromMillis() : quantile(times, 0, count, 0.5);
+        : quantile(times, 0, count, 0.5);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.StreamInfo;
 import io.gridfold.ledger.map.Tile;
+import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -139,8 +140,14 @@ public final class Placement {
     return heatOf(tile).coresOfEach(tile.replicas().size());
   }
 
+  /** A tile that has been drawn for a feed counts as a usual one until its rows come. */
   public Heat heatOf(Tile tile) {
-    return Heat.of(activity(tile).rowsPerSecond(), activity(tile).queryCores(), context.tuning());
+    LastHeartbeats.Activity activity = activity(tile);
+    return tile.stage() != Tile.Stage.FIRST
+            && tile.box().untilMillis() == Box.FOREVER
+            && activity.load().rows() == 0
+        ? new Heat(CORES_PER_TILE, activity.queryCores())
+        : Heat.of(activity.rowsPerSecond(), activity.queryCores(), context.tuning());
   }
 
   public long rows(Tile tile) {
