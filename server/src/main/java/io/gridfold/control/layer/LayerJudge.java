@@ -9,7 +9,7 @@ import io.gridfold.ledger.map.Shape;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -28,9 +28,16 @@ final class LayerJudge {
   private static final int TOO_FINE = 3;
   private static final int PATIENT_LOOKS = 60;
 
+  /**
+   * A tile that has been too heavy for so many looks.
+   *
+   * @param crowded whether it was so by itself, and not as one of a layer that is too coarse
+   */
+  record Heavy(Shape shape, boolean crowded, int looks) {}
+
   private final Context context;
   private final LastHeartbeats heartbeats;
-  private Map<Shape, Integer> looksHeavy = Map.of();
+  private Map<Shape, Heavy> lastHeavy = Map.of();
   private int looksFine;
   private int looksMisplaced;
 
@@ -43,27 +50,27 @@ final class LayerJudge {
    * The heaviest first. Each division costs the queries that span it, so a tile that its nodes can
    * well carry is left alone, unless most rows go to such tiles.
    */
-  List<Shape> heavy(Feed feed, TileCounts counts) {
+  List<Heavy> heavy(Feed feed, TileCounts counts) {
     double tooHeavy = UNEVEN * feed.share();
     var heavy = feed.points().keySet().stream().filter(one -> feed.weight(one) > tooHeavy).toList();
     boolean coarse = 2 * heavy.stream().mapToDouble(feed::weight).sum() > feed.weight();
-    var looks = new HashMap<Shape, Integer>();
+    var counted = new LinkedHashMap<Shape, Heavy>();
     for (Shape shape : heavy) {
-      if (coarse
-          || looksHeavy.containsKey(shape)
-          || counts.outgrowsItsNodes(feed.tile(shape), feed.weight(shape))) {
-        looks.put(shape, looksHeavy.getOrDefault(shape, 0) + 1);
+      if (lastHeavy.get(shape) instanceof Heavy before) {
+        counted.put(shape, new Heavy(shape, before.crowded && !coarse, before.looks + 1));
+      } else if (coarse || counts.outgrowsItsNodes(feed.tile(shape), feed.weight(shape))) {
+        counted.put(shape, new Heavy(shape, !coarse, 1));
       }
     }
-    looksHeavy = looks;
+    lastHeavy = counted;
     // A sample is noisy, and a burst of late rows is no reason to divide a closed tile.
-    return heavy.stream()
-        .filter(shape -> looks.containsKey(shape) && feed.isWellSampled())
-        .filter(shape ->
-            looks.getOrDefault(shape, 0) > PATIENT_LOOKS / 8
-                || (shape.box().untilMillis() == Box.FOREVER
-                    && (feed.weight(shape) > 2 * tooHeavy || feed.points().size() == 1)))
-        .sorted(Comparator.comparingDouble(shape -> -feed.weight(shape)))
+    return counted.values().stream()
+        .filter(one ->
+            one.looks > PATIENT_LOOKS / 8
+                || (one.shape.box().untilMillis() == Box.FOREVER
+                    && (feed.weight(one.shape) > 2 * tooHeavy || feed.points().size() == 1)))
+        .filter(_ -> feed.isWellSampled())
+        .sorted(Comparator.comparingDouble(one -> -feed.weight(one.shape)))
         .toList();
   }
 

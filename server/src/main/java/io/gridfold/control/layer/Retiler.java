@@ -110,7 +110,7 @@ public final class Retiler implements Policy {
       }
       LayerJudge judge = judges.computeIfAbsent(dataset, _ -> new LayerJudge(context, heartbeats));
       int changes = Math.ceilDiv(old.shapes().size(), TILES_FOR_A_CHANGE);
-      List<Shape> heavy = judge.heavy(feed, counts);
+      List<LayerJudge.Heavy> heavy = judge.heavy(feed, counts);
       if ((!heavy.isEmpty() && divide(feed(traffic.latestPoints(dataset, points)), heavy, changes))
           || join(feed, old, judge.light(feed, old, counts), changes)) {
         return takeOver.leadNanos();
@@ -158,16 +158,14 @@ public final class Retiler implements Policy {
     }
 
     /** Divides the first few that can be divided, by where their latest rows lie. */
-    private boolean divide(Feed latest, List<Shape> heavy, int most) {
+    private boolean divide(Feed latest, List<LayerJudge.Heavy> heavy, int most) {
       var changes = new ArrayList<NewTiles.Change>();
-      for (Shape shape : heavy) {
+      for (LayerJudge.Heavy one : heavy) {
         if (changes.size() < most) {
-          Tile tile = latest.tile(shape);
-          double piece = Math.max(latest.share(), counts.leastPieceRowsPerSecond(tile));
-          int pieces = (int) Math.max(2, Math.round(latest.weight(shape) / piece));
+          Tile tile = latest.tile(one.shape());
           long from =
-              isSmall(tile) ? shape.box().fromMillis() : takeOver.millis(dataset, shape.box());
-          addDivision(changes, latest, tile, from, pieces);
+              isSmall(tile) ? tile.box().fromMillis() : takeOver.millis(dataset, tile.box());
+          addDivision(changes, latest, tile, from, counts.pieces(latest, tile, one.crowded()));
         }
       }
       hotCounter.accept(changes.size());

@@ -56,14 +56,21 @@ public final class TileCounts {
             rowsPerSecond / mostRowsPerSecond(node) + searching / placement.tileCores(node) > 1);
   }
 
-  /**
-   * Most boxes in a crowd meet half of its pieces, and in a large cluster each piece then costs a
-   * message. So they are half as heavy as a tile may be, and readers spread their searches.
-   */
-  double leastPieceRowsPerSecond(Tile tile) {
-    return context.map().isLarge()
-        ? tile.replicas().stream().mapToDouble(this::mostRowsPerSecond).min().orElse(0) / 2
-        : 0;
+  /** How many tiles a heavy one should become. */
+  int pieces(Feed feed, Tile tile, boolean crowded) {
+    double rowsPerSecond = feed.weight(tile.shape());
+    int shares = (int) Math.max(2, Math.round(rowsPerSecond / feed.share()));
+    if (!context.map().isLarge()) {
+      return shares;
+    }
+    if (feed.points().size() == 1) {
+      // A lone tile throttles a heavy feed, so what it stores says little.
+      return Math.max(shares, Math.min(most(), FEW_TILES));
+    }
+    // Most boxes in a crowd meet half of its pieces, and each of those costs a message. So they are
+    // half as heavy as a tile may be, and readers spread their searches.
+    double room = tile.replicas().stream().mapToDouble(this::mostRowsPerSecond).min().orElseThrow();
+    return crowded ? Math.clamp(Math.round(2 * rowsPerSecond / room), 2, shares) : shares;
   }
 
   /** What one thread writes with time to spare, and whose recent rows fit the node's memory. */
