@@ -63,15 +63,22 @@ final class LayerJudge {
       }
     }
     lastHeavy = counted;
-    // A sample is noisy, and a burst of late rows is no reason to divide a closed tile.
     return counted.values().stream()
-        .filter(one ->
-            one.looks > PATIENT_LOOKS / 8
-                || (one.shape.box().untilMillis() == Box.FOREVER
-                    && (feed.weight(one.shape) > 2 * tooHeavy || feed.points().size() == 1)))
+        .filter(one -> one.looks > patience(feed, one.shape, counts))
         .filter(_ -> feed.isWellSampled())
         .sorted(Comparator.comparingDouble(one -> -feed.weight(one.shape)))
         .toList();
+  }
+
+  /** A sample is noisy, and a burst of late rows is no reason to divide a closed tile. */
+  private static int patience(Feed feed, Shape shape, TileCounts counts) {
+    if (shape.box().untilMillis() < Box.FOREVER) {
+      return PATIENT_LOOKS / 8;
+    }
+    if (feed.points().size() == 1 || feed.weight(shape) > 2 * UNEVEN * feed.share()) {
+      return 0;
+    }
+    return counts.outgrowsItsNodes(feed.tile(shape), feed.weight(shape)) ? 1 : PATIENT_LOOKS / 8;
   }
 
   /** The groups of open tiles that should each become one. A lull is no reason to join them. */

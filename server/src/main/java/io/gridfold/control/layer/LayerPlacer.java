@@ -97,8 +97,13 @@ public final class LayerPlacer {
   List<List<NodeId>> place(
       int dataset, List<Tile> old, List<Heat> heats, List<List<NodeId>> homes) {
     if (heats.size() <= Math.max(1, sets.nodeCount() / Placement.COPIES)) {
+      double usualHeat =
+          sets.nodes().stream()
+              .mapToDouble(node -> placement.load(node, Measure.HEAT))
+              .average()
+              .orElse(0);
       old.forEach(placement::cool);
-      return apart(heats, homes);
+      return apart(heats, homes, usualHeat);
     }
     List<List<NodeId>> runs = bestRuns(dataset, old, heats);
     old.forEach(placement::cool);
@@ -111,42 +116,41 @@ public final class LayerPlacer {
 
   /**
    * Tiles that can each have nodes of their own take the idlest. But first they take turns to keep
-   * those of their homes that are about as idle: their code is warm, and a window over the old tile
-   * and the new is then in one place.
+   * those of their homes that have room: their code is warm, and a window over the old tile and the
+   * new is then in one place.
    */
-  private List<List<NodeId>> apart(List<Heat> heats, List<List<NodeId>> homes) {
+  private List<List<NodeId>> apart(List<Heat> heats, List<List<NodeId>> homes, double usualHeat) {
     var placed = new ArrayList<>(Collections.nCopies(heats.size(), List.<NodeId>of()));
     for (int turn = 0; turn < Placement.COPIES * heats.size(); turn++) {
       int tile = turn % heats.size();
-      double cores = expectedCores(heats.get(tile));
-      if (idleHome(homes.get(tile), placed.get(tile), cores) instanceof NodeId home) {
+      double cores = heats.get(tile).coresOfEach(Placement.COPIES);
+      if (homeWithRoom(homes.get(tile), placed.get(tile), cores, usualHeat)
+          instanceof NodeId home) {
         placed.set(tile, NodeLists.with(placed.get(tile), home));
         placement.addTile(home, cores, 0);
       }
     }
     for (int tile = 0; tile < heats.size(); tile++) {
-      double cores = expectedCores(heats.get(tile));
+      double cores = heats.get(tile).coresOfEach(Placement.COPIES);
       List<NodeId> set = placement.mend(placement.fill(placed.get(tile), Measure.HEAT));
       placed.get(tile).forEach(home -> placement.addTile(home, -cores, 0));
-      set.forEach(node -> placement.addTile(node, cores, 0));
-      placed.set(tile, set);
+      Heat expected = cores > NEW_TILE.coresOfEach(Placement.COPIES) ? heats.get(tile) : NEW_TILE;
+      placed.set(tile, take(set, expected));
     }
     return placed;
   }
 
-  private static double expectedCores(Heat heat) {
-    return Math.max(heat.coresOfEach(Placement.COPIES), NEW_TILE.coresOfEach(Placement.COPIES));
-  }
-
-  /** The idlest further home, if it is less than half such a tile busier than the idlest node. */
-  private @Nullable NodeId idleHome(List<NodeId> homes, List<NodeId> beside, double cores) {
+  /** The idlest further home, unless it would be far busier than most nodes and than the idlest. */
+  private @Nullable NodeId homeWithRoom(
+      List<NodeId> homes, List<NodeId> beside, double cores, double usualHeat) {
     if (homes.isEmpty()
         || !(placement.next(beside, _ -> true, Measure.HEAT) instanceof NodeId idlest)) {
       return null;
     }
+    double most = MISPLACED * Math.max(usualHeat, placement.heatWith(idlest, cores));
     return homes.stream()
         .filter(home -> !beside.contains(home) && placement.isFit(placement.info(home)))
-        .filter(home -> placement.load(home, Measure.HEAT) < placement.heatWith(idlest, cores / 2))
+        .filter(home -> placement.heatWith(home, cores) <= most)
         .min(Comparator.comparingDouble(home -> placement.load(home, Measure.HEAT)))
         .orElse(null);
   }

@@ -54,6 +54,10 @@ public final class ReplicaSets {
     lay(zones, model.size() * LAP);
   }
 
+  public Collection<NodeId> nodes() {
+    return byStart.values();
+  }
+
   public int nodeCount() {
     return byStart.size();
   }

@@ -49,37 +49,31 @@ final class DatasetCreator {
     }
     List<Write> waiting = awaitingDataset.computeIfAbsent(name, _ -> new ArrayList<>());
     waiting.add(write);
-    if (waiting.size() > 1) {
-      return;
+    if (waiting.size() == 1) {
+      var created = new CompletableFuture<Long>();
+      Runnable retry =
+          () -> {
+            awaitingDataset.remove(name);
+            release(waiting);
+          };
+      context
+          .loop()
+          .after(
+              created,
+              _ -> retry.run(),
+              failure -> {
+                if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
+                  waiting.forEach(other -> other.done().completeExceptionally(refusal));
+                }
+                retry.run();
+              });
+      commands.createIfMissing(
+          name,
+          write.measurements(),
+          FirstWrites.places(context, waiting),
+          write.sending(),
+          created);
     }
-    if (FirstWrites.canDraw(write)) {
-      context.loop().schedule(FirstWrites.WATCH_NANOS, () -> create(write, waiting));
-    } else {
-      create(write, waiting);
-    }
-  }
-
-  private void create(Write first, List<Write> waiting) {
-    String name = first.dataset();
-    var created = new CompletableFuture<Long>();
-    Runnable retry =
-        () -> {
-          awaitingDataset.remove(name);
-          release(waiting);
-        };
-    context
-        .loop()
-        .after(
-            created,
-            _ -> retry.run(),
-            failure -> {
-              if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
-                waiting.forEach(other -> other.done().completeExceptionally(refusal));
-              }
-              retry.run();
-            });
-    commands.createIfMissing(
-        name, first.measurements(), FirstWrites.places(context, waiting), first.sending(), created);
   }
 
   private void refuseIfStillAhead(Write write) {

@@ -13,15 +13,13 @@ import java.util.List;
  * would swamp one tile, and each tile that it outgrows stays in the queries' windows.
  */
 final class FirstWrites {
-  /** How long a gateway watches a feed begin, if its first write is large enough to draw tiles. */
+  /** How long a gateway watches a feed begin, where its writes wait for their tiles anyway. */
   static final long WATCH_NANOS = 100 * Tuning.MILLIS;
 
   private static final int LEAST_ROWS_A_TILE = 40;
   private static final int MOST_TILES = 64;
 
-  /** From two whole replica sets on, one write may be all that a gateway sees of a heavy feed. */
-  private static final int MANY_NODES = 6;
-
+  /** One write may be all that a gateway sees of a heavy feed. */
   private static final int TILES_UNSEEN = 12;
 
   private FirstWrites() {}
@@ -42,8 +40,9 @@ final class FirstWrites {
     long wanted =
         Math.max(
             (long) (rowsPerSecond / context.tuning().tileRowsPerSecond()),
-            nodes < MANY_NODES ? 1 : Math.min(nodes, TILES_UNSEEN));
-    int tiles = Math.clamp(Math.min(wanted, rows / LEAST_ROWS_A_TILE), 1, MOST_TILES);
+            Math.min(nodes, TILES_UNSEEN));
+    int most = nodes < FirstPlaces.LEAST_NODES ? 1 : MOST_TILES;
+    int tiles = Math.clamp(Math.min(wanted, rows / LEAST_ROWS_A_TILE), 1, most);
     return sample(watched, rows, tiles * FirstPlaces.FOR_A_TILE);
   }
 

@@ -72,11 +72,11 @@ class RetilerTest {
   @Test
   void searchesCountToo() {
     start(200, SMALL_MIB, 12);
-    run(700_000, 30);
+    run(620_000, 30);
     assertEquals(12, open().size());
 
     searchCores = 18;
-    run(700_000, 30);
+    run(620_000, 30);
     assertTrue(open().size() >= 20, () -> open().size() + " tiles");
   }
 
