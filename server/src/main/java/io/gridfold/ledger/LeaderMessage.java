@@ -45,7 +45,7 @@ public sealed interface LeaderMessage extends Message {
     /** So many places ask for one tile. */
     public static final int FOR_A_TILE = 128;
 
-    /** Two whole replica sets. Fewer nodes begin with one tile. */
+    /** Two whole replica sets. Fewer nodes seldom begin with more than one tile. */
     public static final int LEAST_NODES = 6;
 
     /** Any chunk that is on its way as a tile is born counts as touching it. */
@@ -54,11 +54,10 @@ public sealed interface LeaderMessage extends Message {
     /** Finds an open tile without making the shapes of a whole layer. */
     private static final Box LAST_POINT = new Box(0, 1, 0, 1, Box.FOREVER - 1, Box.FOREVER);
 
-    /** Whether so many nodes have the dataset in one tile, which has hardly been written. */
+    /** Whether the dataset is in one tile, which has hardly been written. */
     public static boolean areWanted(int dataset, Context context) {
       ClusterMap map = context.map();
-      return map.nodes().size() >= LEAST_NODES
-          && map.dataset(dataset) != null
+      return map.dataset(dataset) != null
           && map.tiling(dataset).overlapping(LAST_POINT).stream()
               .limit(1)
               .anyMatch(shape ->

@@ -47,7 +47,12 @@ public final class FirstLayers implements Policy {
       Draft draft, int dataset, Tile.Stage stage, List<Place> places, LayerPlacer placer) {
     var points =
         places.stream().map(at -> new Traffic.Point(at.lonE7(), at.latE7(), 0, 1)).toList();
-    int tiles = Math.min(placer.counts().most(), points.size() / FirstPlaces.FOR_A_TILE);
+    int most = placer.counts().most();
+    if (draft.map.nodes().size() < FirstPlaces.LEAST_NODES) {
+      // Few nodes may have hundreds of small datasets, so they guess only while tiles are few.
+      most -= draft.addedTiles() + draft.map.tiles().unsettled().size();
+    }
+    int tiles = Math.min(most, points.size() / FirstPlaces.FOR_A_TILE);
     List<Box> boxes = LayerDrawing.of(Box.ALL, points, tiles).boxes();
     var sets =
         placer.place(dataset, List.of(), Collections.nCopies(boxes.size(), LayerPlacer.NEW_TILE));

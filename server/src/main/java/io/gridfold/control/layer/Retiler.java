@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -111,7 +112,8 @@ public final class Retiler implements Policy {
       LayerJudge judge = judges.computeIfAbsent(dataset, _ -> new LayerJudge(context, heartbeats));
       int changes = Math.ceilDiv(old.shapes().size(), TILES_FOR_A_CHANGE);
       List<LayerJudge.Heavy> heavy = judge.heavy(feed, counts);
-      if ((!heavy.isEmpty() && divide(feed(traffic.latestPoints(dataset, points)), heavy, changes))
+      if ((!heavy.isEmpty()
+              && divide(feed(traffic.latestPoints(dataset, points)), heavy, changes, isSmall(old)))
           || join(feed, old, judge.light(feed, old, counts), changes)) {
         return takeOver.leadNanos();
       }
@@ -158,13 +160,12 @@ public final class Retiler implements Policy {
     }
 
     /** Divides the first few that can be divided, by where their latest rows lie. */
-    private boolean divide(Feed latest, List<LayerJudge.Heavy> heavy, int most) {
+    private boolean divide(Feed latest, List<LayerJudge.Heavy> heavy, int most, boolean whole) {
       var changes = new ArrayList<NewTiles.Change>();
       for (LayerJudge.Heavy one : heavy) {
         if (changes.size() < most) {
           Tile tile = latest.tile(one.shape());
-          long from =
-              isSmall(tile) ? tile.box().fromMillis() : takeOver.millis(dataset, tile.box());
+          long from = whole ? tile.box().fromMillis() : takeOver.millis(dataset, tile.box());
           addDivision(changes, latest, tile, from, counts.pieces(latest, tile, one.crowded()));
         }
       }
@@ -225,9 +226,13 @@ public final class Retiler implements Policy {
       return placement.rows(tile) > context.tuning().tileMaxRows();
     }
 
-    /** Such a tile hands over all its rows, and so costs no query a further share. */
-    private boolean isSmall(Tile tile) {
-      return placement.rows(tile) < context.tuning().tileMaxRows() / 256;
+    /** Such a layer hands over all its rows, so no query pays for its tiles afterwards. */
+    private boolean isSmall(OldLayer old) {
+      return draft.map.tiling(dataset).overlapping(old.span()).stream()
+              .mapToLong(
+                  shape -> placement.rows(Objects.requireNonNull(draft.map.tile(shape.tile()))))
+              .sum()
+          < context.tuning().tileMaxRows() / 32;
     }
   }
 }

@@ -86,7 +86,7 @@ final class DatasetCreator {
 
   /** Says whether it has taken the write, to give it back once the dataset has a layer. */
   boolean holdsForLayer(int dataset, Write write) {
-    if (!begun.get(dataset) && FirstWrites.canDraw(write)) {
+    if (!begun.get(dataset) && FirstWrites.canDraw(context, write)) {
       begun.set(dataset);
       if (FirstPlaces.areWanted(dataset, context)) {
         var watched = new ArrayList<Write>();

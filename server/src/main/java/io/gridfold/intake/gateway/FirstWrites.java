@@ -24,8 +24,12 @@ final class FirstWrites {
 
   private FirstWrites() {}
 
-  static boolean canDraw(Write first) {
-    return first.rows().size() >= 2 * LEAST_ROWS_A_TILE;
+  /** On few nodes only a live feed in large requests is likely to need more than one tile. */
+  static boolean canDraw(Context context, Write first) {
+    int rows = first.rows().size();
+    return context.map().nodes().size() >= FirstPlaces.LEAST_NODES
+        ? rows >= 2 * LEAST_ROWS_A_TILE
+        : rows >= TILES_UNSEEN * LEAST_ROWS_A_TILE && first.flow().isLive();
   }
 
   /** As many as ask for the tiles that the feed needs, if the other gateways get as much. */
@@ -38,10 +42,8 @@ final class FirstWrites {
             * Tuning.SECONDS
             / WATCH_NANOS;
     long wanted =
-        Math.max(
-            (long) (rowsPerSecond / context.tuning().tileRowsPerSecond()),
-            Math.min(nodes, TILES_UNSEEN));
-    int most = nodes < FirstPlaces.LEAST_NODES ? 1 : MOST_TILES;
+        Math.max((long) (rowsPerSecond / context.tuning().tileRowsPerSecond()), TILES_UNSEEN);
+    int most = canDraw(context, watched.getFirst()) ? MOST_TILES : 1;
     int tiles = Math.clamp(Math.min(wanted, rows / LEAST_ROWS_A_TILE), 1, most);
     return sample(watched, rows, tiles * FirstPlaces.FOR_A_TILE);
   }
