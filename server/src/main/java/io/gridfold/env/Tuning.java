@@ -13,7 +13,7 @@ package io.gridfold.env;
  * @param rebootNanos how much longer closed tiles may wait for a node that is given up
  * @param scrubNanos the longest that a round over all of a node's tile files takes
  * @param checkpointNanos the longest that a tile keeps rows only in memory and the buffer
- * @param retileNanos the least time between two tilings of a dataset
+ * @param retileNanos the pace of changes to a dataset's tiles, which are judged ten times in it
  * @param snapshotEvery ledger entries between snapshots
  * @param tileRowsPerSecond the write rate that a new tile is sized for
  * @param tileMaxRows a tile with more rows than this is closed
@@ -93,7 +93,7 @@ public record Tuning(
         10 * SECONDS,
         5_000,
         40_000,
-        128_000_000,
+        Math.clamp(memoryBytes / 4, 128_000_000, 512_000_000),
         small ? 100_000 : 200_000,
         4L << 30,
         64 << 20,

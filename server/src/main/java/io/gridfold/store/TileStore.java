@@ -17,12 +17,14 @@ public interface TileStore {
   /**
    * A store's size.
    *
+   * @param addedRows the new rows since it was opened, whether or not it still has them
    * @param memoryBytes memory that a checkpoint would free
    * @param headBytes the heap that its head takes besides, or 0 if it has none
    * @param unfoldedRows rows that the hot index has not been given yet
    */
   record Size(
       long rows,
+      long addedRows,
       long sealedRows,
       long sealedBytes,
       long memoryBytes,

@@ -181,6 +181,7 @@ record Version(
     long rows = segments.rows + hot.rows() + tails.rows();
     return new TileStore.Size(
         rows,
+        tails.addedRows(),
         Math.min(rows, segments.rows + segments.otherRows),
         segments.bytes,
         tails.memoryBytes(),

@@ -96,7 +96,7 @@ class ReadersTest {
       if (tile.replicas().contains(node)) {
         long nanos = (long) (coresByTile[tile.id() - 1] * 1e9 / tile.replicas().size());
         long sum = queryNanos.merge(List.of(node, tile.id()), nanos, Long::sum);
-        loads.add(new Holdings.Load(tile.id(), 1_000, 0, 1L << 40, sum, true));
+        loads.add(new Holdings.Load(tile.id(), 1_000, 0, 0, 1L << 40, sum, true));
       }
     }
     leader.beat(node, 0, loads, List.of());

@@ -78,7 +78,7 @@ class StatusWarningsTest {
     NodeId node = NODES.getFirst();
     leader.uncheckedTiles = 1;
     leader.beat(
-        node, FeatureLevel.NEWEST, List.of(new Holdings.Load(7, 0, 0, 0, 0, true)), List.of());
+        node, FeatureLevel.NEWEST, List.of(new Holdings.Load(7, 0, 0, 0, 0, 0, true)), List.of());
     assertTrue(leader.heartbeats.hasChecked(node, 7));
 
     leader.commit(draft -> draft.nodes.add(FakeLeader.node(node, node.name(), "", 2)));

@@ -92,7 +92,7 @@ public final class Activities {
     byTile.put(load.tile(), load);
     add(load, 1);
     if (before != null) {
-      double latest = (load.rows() - before.load().rows()) * 1e9 / (double) nanos;
+      double latest = (load.addedRows() - before.load().addedRows()) * 1e9 / (double) nanos;
       // Tiles are counted by this rate, so a feed that has just begun shows its whole at once.
       double rate =
           smooth(before.rowsPerSecond() > 0 ? before.rowsPerSecond() : Math.max(0, latest), latest);

@@ -294,7 +294,7 @@ public final class LastHeartbeats {
 
   /** The tile's size and write rate, and the query time of all its replicas together. */
   public Activity activity(Tile tile) {
-    var load = new Holdings.Load(tile.id(), 0, 0, 0, 0, false);
+    var load = new Holdings.Load(tile.id(), 0, 0, 0, 0, 0, false);
     double rowsPerSecond = 0;
     double queryCores = 0;
     for (NodeId node : tile.replicas()) {

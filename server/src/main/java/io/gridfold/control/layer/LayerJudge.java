@@ -3,20 +3,25 @@ package io.gridfold.control.layer;
 import io.gridfold.control.health.LastHeartbeats;
 import io.gridfold.control.placement.MovePlan;
 import io.gridfold.control.placement.Placement;
+import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.map.Halves;
 import io.gridfold.ledger.map.Shape;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Says which of one dataset's tiles are too heavy, too light or misplaced, and have been for long
- * enough to be believed. Each question counts as one look. Owned by the main loop.
+ * Says which of one dataset's tiles are too heavy, too light, full or misplaced, and have been for
+ * long enough to be believed. Each question counts as one look. Owned by the main loop.
  */
 final class LayerJudge {
   /** A tile with this many times its share is too heavy. */
@@ -40,10 +45,12 @@ final class LayerJudge {
   private Map<Shape, Heavy> lastHeavy = Map.of();
   private int looksFine;
   private int looksMisplaced;
+  private long nextWaveNanos;
 
   LayerJudge(Context context, LastHeartbeats heartbeats) {
     this.context = context;
     this.heartbeats = heartbeats;
+    nextWaveNanos = context.nowNanos();
   }
 
   /**
@@ -102,6 +109,39 @@ final class LayerJudge {
     }
     Halves halves = Halves.of(shapes);
     return Stream.concat(lightSubtrees(feed, halves.low()), lightSubtrees(feed, halves.high()));
+  }
+
+  /**
+   * The written tiles that should go on as new ones now. For a while a node needs the memory of
+   * both the old tile and the new, so it has one of them in a wave, and saves that before the next.
+   * Those that are nearly full come along, which keeps the layers few. One that is twice too full
+   * waits for nothing.
+   */
+  List<Tile> full(Feed feed, Placement placement, Predicate<Tile> canGoOn) {
+    long most = context.tuning().tileMaxRows();
+    var fullest =
+        feed.points().keySet().stream()
+            .map(feed::tile)
+            .filter(tile -> placement.rows(tile) > most / 4 * 3 && canGoOn.test(tile))
+            .sorted(Comparator.comparingLong(tile -> -placement.rows(tile)))
+            .toList();
+    boolean due =
+        !fullest.isEmpty()
+            && placement.rows(fullest.getFirst()) > most
+            && context.nowNanos() - nextWaveNanos >= 0;
+    var busy = new HashSet<NodeId>();
+    var wave = new ArrayList<Tile>();
+    for (Tile tile : fullest) {
+      if (placement.rows(tile) / 2 > most || (due && Collections.disjoint(busy, tile.replicas()))) {
+        wave.add(tile);
+        busy.addAll(tile.replicas());
+      }
+    }
+    return wave;
+  }
+
+  void onWave() {
+    nextWaveNanos = context.nowNanos() + context.tuning().checkpointNanos();
   }
 
   /**

@@ -155,9 +155,10 @@ public final class LayerPlacer {
         .orElse(null);
   }
 
+  /** In the order of their names, so that tiles with the same nodes take their keepers in turn. */
   private List<NodeId> take(List<NodeId> set, Heat heat) {
     set.forEach(node -> placement.addTile(node, heat.coresOfEach(set.size()), 0));
-    return set;
+    return set.stream().sorted().toList();
   }
 
   private List<List<NodeId>> bestRuns(int dataset, List<Tile> old, List<Heat> heats) {

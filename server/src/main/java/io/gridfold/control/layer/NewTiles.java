@@ -6,12 +6,13 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
+import io.gridfold.tile.Ranking;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,10 @@ record NewTiles(Context context, Draft draft, int dataset, Placement placement) 
 
   /** The pieces of one tile, or the one tile that joins several. */
   record Change(List<Tile> old, LayerDrawing drawing) {}
+
+  private interface Replicas {
+    List<NodeId> of(int box, int tileId);
+  }
 
   /** Says whether there were any. */
   boolean add(List<Change> changes) {
@@ -39,40 +44,55 @@ record NewTiles(Context context, Draft draft, int dataset, Placement placement) 
       homes.addAll(
           Collections.nCopies(change.drawing.boxes().size(), change.old.getFirst().replicas()));
     }
-    add(boxes, new LayerPlacer(context, placement).place(dataset, old, heats, homes), old.size());
+    List<List<NodeId>> sets = new LayerPlacer(context, placement).place(dataset, old, heats, homes);
+    add(boxes, (i, _) -> sets.get(i), old.size());
     return true;
   }
 
-  /** Plans the same places again from a time on. */
-  void repeat(List<Tile> old, long fromMillis, boolean elsewhere) {
+  /**
+   * Plans the same places again from some time on. Their nodes keep their ranks, so that a window
+   * over the old tile and the new is in one node's memory.
+   */
+  void repeat(List<Tile> old, ToLongFunction<Tile> fromMillis, boolean elsewhere) {
     var placer = new LayerPlacer(context, placement);
+    List<List<NodeId>> sets = elsewhere ? placer.placeAnew(dataset, old) : placer.keep(old);
     add(
-        old.stream().map(tile -> tile.box().during(fromMillis, tile.box().untilMillis())).toList(),
-        elsewhere ? placer.placeAnew(dataset, old) : placer.keep(old),
+        old.stream()
+            .map(tile -> tile.box().during(fromMillis.applyAsLong(tile), tile.box().untilMillis()))
+            .toList(),
+        (i, id) -> rankedAs(old.get(i), id, sets.get(i)),
         old.size());
   }
 
-  /** Rows are routed a layer at a time, so all the boxes of one time range make one. */
-  private void add(List<Box> boxes, List<List<NodeId>> sets, int replaced) {
+  private static List<NodeId> rankedAs(Tile old, int id, List<NodeId> set) {
+    List<NodeId> ranked = Ranking.ranked(old.id(), old.replicas());
+    return ranked.containsAll(set)
+        ? Ranking.listed(id, ranked.stream().filter(set::contains).toList())
+        : set;
+  }
+
+  /** All the boxes of one time range make one layer, which the map packs together. */
+  private void add(List<Box> boxes, Replicas replicas, int replaced) {
     LOG.info(
         "planning {} tiles for dataset {} from time {} on, in place of {}",
         boxes.size(),
         Objects.requireNonNull(draft.map.dataset(dataset)).name(),
         boxes.getFirst().fromMillis(),
         replaced);
-    IntStream.range(0, boxes.size())
-        .boxed()
-        .collect(
-            Collectors.groupingBy(
-                i -> Box.ALL.during(boxes.get(i).fromMillis(), boxes.get(i).untilMillis()),
-                LinkedHashMap::new,
-                Collectors.toList()))
-        .values()
-        .forEach(layer ->
-            draft.addLayer(
-                dataset,
-                Tile.Stage.PLANNED,
-                layer.stream().map(boxes::get).toList(),
-                layer.stream().map(sets::get).iterator()::next));
+    var byTimes = new LinkedHashMap<Box, List<Integer>>();
+    for (int i = 0; i < boxes.size(); i++) {
+      Box times = Box.ALL.during(boxes.get(i).fromMillis(), boxes.get(i).untilMillis());
+      byTimes.computeIfAbsent(times, _ -> new ArrayList<>()).add(i);
+    }
+    for (List<Integer> layer : byTimes.values()) {
+      int firstId = draft.map.header().nextIds().tile() + draft.addedTiles();
+      var sets =
+          IntStream.range(0, layer.size()).mapToObj(k -> replicas.of(layer.get(k), firstId + k));
+      draft.addLayer(
+          dataset,
+          Tile.Stage.PLANNED,
+          layer.stream().map(boxes::get).toList(),
+          sets.iterator()::next);
+    }
   }
 }

@@ -24,9 +24,9 @@ import java.util.function.LongConsumer;
 
 /**
  * Makes a dataset's tiles follow its load. It divides heavy tiles and joins light ones, a tenth of
- * a layer at a time. A layer that is full or misplaced goes on with the same boxes, and so does a
- * tile whose copy the feed outruns. New tiles take over from some time on, and history stays where
- * it is.
+ * a layer at a time. A tile that is full goes on with the same place and nodes, as does one whose
+ * copy the feed outruns, and a misplaced layer goes on elsewhere. New tiles take over from some
+ * time on, and history stays where it is.
  */
 public final class Retiler implements Policy {
   /** A division must make the heaviest piece this many times lighter than its tile. */
@@ -85,6 +85,7 @@ public final class Retiler implements Policy {
     private final Placement placement;
     private final TileCounts counts;
     private final NewTiles planned;
+    private final Map<Box, Long> takeOverByTimes = new HashMap<>();
 
     Look(Draft draft, int dataset, Placement placement, TileCounts counts) {
       this.draft = draft;
@@ -118,10 +119,17 @@ public final class Retiler implements Policy {
         return takeOver.leadNanos();
       }
       List<Tile> layer = Halves.inOrder(old.shapes()).stream().map(feed::tile).toList();
-      boolean misplaced = judge.isMisplaced(dataset, layer, placement);
-      if ((misplaced || layer.stream().anyMatch(this::isFull))
-          && goOn(feed, old.span(), layer, misplaced)) {
+      if (judge.isMisplaced(dataset, layer, placement) && placeAnew(old.span(), layer)) {
         judge.onPlaced();
+        return retileNanos;
+      }
+      List<Tile> full = judge.full(feed, placement, this::canGoOn);
+      if (!full.isEmpty()) {
+        planned.repeat(full, this::takeOverMillis, false);
+        judge.onWave();
+        return retileNanos;
+      }
+      if (divideTimeless(feed)) {
         return retileNanos;
       }
       return retileNanos / 10;
@@ -153,7 +161,7 @@ public final class Retiler implements Policy {
       for (Set<Tile> layer : byLayer.values()) {
         long from = takeOver.aheadMillis(dataset, layer.iterator().next().box());
         if (from < Box.FOREVER) {
-          planned.repeat(List.copyOf(layer), from, false);
+          planned.repeat(List.copyOf(layer), _ -> from, false);
         }
       }
       return draft.addedTiles() > 0;
@@ -165,7 +173,7 @@ public final class Retiler implements Policy {
       for (LayerJudge.Heavy one : heavy) {
         if (changes.size() < most) {
           Tile tile = latest.tile(one.shape());
-          long from = whole ? tile.box().fromMillis() : takeOver.millis(dataset, tile.box());
+          long from = whole ? tile.box().fromMillis() : takeOverMillis(tile);
           addDivision(changes, latest, tile, from, counts.pieces(latest, tile, one.crowded()));
         }
       }
@@ -203,27 +211,37 @@ public final class Retiler implements Policy {
       return from < Box.FOREVER && planned.add(changes);
     }
 
-    private boolean goOn(Feed feed, Box span, List<Tile> layer, boolean elsewhere) {
+    private boolean placeAnew(Box span, List<Tile> layer) {
       long from = takeOver.millis(dataset, span);
-      if (from >= span.untilMillis()) {
-        return false;
+      if (from > span.fromMillis() && from < span.untilMillis()) {
+        planned.repeat(layer, _ -> from, true);
       }
-      if (from > span.fromMillis()) {
-        planned.repeat(layer, from, elsewhere);
-        return true;
-      }
-      // Their rows are all of one time, so only more tiles make them smaller.
+      return draft.addedTiles() > 0;
+    }
+
+    private long takeOverMillis(Tile tile) {
+      return takeOverByTimes.computeIfAbsent(
+          Box.ALL.during(tile.box().fromMillis(), tile.box().untilMillis()),
+          times -> takeOver.millis(dataset, times));
+    }
+
+    private boolean canGoOn(Tile tile) {
+      long from = takeOverMillis(tile);
+      return from > tile.box().fromMillis() && from < tile.box().untilMillis();
+    }
+
+    /** Where a full tile's rows are all of its first moment, only more tiles make it smaller. */
+    private boolean divideTimeless(Feed feed) {
       var changes = new ArrayList<NewTiles.Change>();
-      for (Tile tile : layer) {
-        if (isFull(tile) && layer.size() + changes.size() < 4 * counts.most()) {
-          addDivision(changes, feed, tile, tile.box().fromMillis(), 2);
+      for (Shape shape : feed.points().keySet()) {
+        Tile tile = feed.tile(shape);
+        if (placement.rows(tile) > context.tuning().tileMaxRows()
+            && feed.points().size() + changes.size() < 4 * counts.most()
+            && takeOverMillis(tile) == shape.box().fromMillis()) {
+          addDivision(changes, feed, tile, shape.box().fromMillis(), 2);
         }
       }
       return planned.add(changes);
-    }
-
-    private boolean isFull(Tile tile) {
-      return placement.rows(tile) > context.tuning().tileMaxRows();
     }
 
     /** Such a layer hands over all its rows, so no query pays for its tiles afterwards. */
@@ -232,7 +250,8 @@ public final class Retiler implements Policy {
               .mapToLong(
                   shape -> placement.rows(Objects.requireNonNull(draft.map.tile(shape.tile()))))
               .sum()
-          < context.tuning().tileMaxRows() / 32;
+          < Math.min(
+              context.tuning().tileMaxRows() / 32, 100L * context.tuning().tileRowsPerSecond());
     }
   }
 }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The top of the k-d tree whose leaves are some tiles, found again from their boxes. The tiles that
@@ -15,6 +16,22 @@ import java.util.stream.Stream;
 public record Halves(boolean byLon, int lineE7, List<Shape> low, List<Shape> high) {
   /** Parts two shapes or more along the line that crosses no box and leaves the sides most even. */
   public static Halves of(List<Shape> shapes) {
+    if (find(shapes) instanceof Halves halves) {
+      return halves;
+    }
+    throw new IllegalStateException(
+        "the tiles of layer " + shapes.getFirst().layer() + " are not the leaves of a k-d tree");
+  }
+
+  /** They are not while a planned tile overlaps the one that it will replace. */
+  static boolean areLeaves(List<Shape> shapes) {
+    return shapes.size() == 1
+        || (find(shapes) instanceof Halves halves
+            && areLeaves(halves.low)
+            && areLeaves(halves.high));
+  }
+
+  private static @Nullable Halves find(List<Shape> shapes) {
     int count = shapes.size();
     Halves best = null;
     for (boolean byLon : new boolean[] {true, false}) {
@@ -34,10 +51,6 @@ public record Halves(boolean byLon, int lineE7, List<Shape> low, List<Shape> hig
           best = new Halves(byLon, line, sorted.subList(0, low), sorted.subList(low, count));
         }
       }
-    }
-    if (best == null) {
-      throw new IllegalStateException(
-          "the tiles of layer " + shapes.getFirst().layer() + " are not the leaves of a k-d tree");
     }
     return best;
   }

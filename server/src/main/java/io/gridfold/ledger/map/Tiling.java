@@ -32,6 +32,12 @@ public final class Tiling {
 
   private final long[] timeEdges;
 
+  /** From this time on, no tile begins or ends. */
+  private final long openFromMillis;
+
+  /** Built on first use. Two threads may both build it. */
+  private volatile @Nullable List<LayerTree> openTrees;
+
   /** Takes any of a dataset's tiles. Layers may overlap in time, and need not be whole. */
   public Tiling(List<Shape> shapes) {
     this(layersOf(pack(shapes)));
@@ -43,9 +49,11 @@ public final class Tiling {
     for (int i = 0; i < layers.length; i++) {
       reachMillis[i] = Math.max(layers[i].untilMillis, i == 0 ? 0 : reachMillis[i - 1]);
     }
+    openFromMillis = Stream.of(layers).mapToLong(layer -> layer.lastEdgeMillis).max().orElse(0);
     timeEdges =
         Stream.of(layers)
-            .flatMapToLong(layer -> LongStream.of(layer.fromMillis, layer.untilMillis))
+            .flatMapToLong(
+                layer -> LongStream.of(layer.fromMillis, layer.untilMillis, layer.lastEdgeMillis))
             .sorted()
             .distinct()
             .toArray();
@@ -104,25 +112,42 @@ public final class Tiling {
     var byTile = new TreeMap<Integer, Portion>();
     for (int[] span : bySpan(rows)) {
       long time = rows.timeMillis()[span[0]];
-      for (int i = firstEndingAfter(time); i < layers.length; i++) {
-        if (layers[i].fromMillis <= time && time < layers[i].untilMillis) {
-          layers[i]
-              .tree()
-              .divide(
-                  rows,
-                  span,
-                  (near, shape) -> {
-                    int[] earlier =
-                        byTile.get(shape.tile()) instanceof Portion some ? some.rows : NO_ROWS;
-                    int[] held = addHeld(earlier, shape.box(), rows, near);
-                    if (held.length > 0) {
-                      byTile.put(shape.tile(), new Portion(shape, held));
-                    }
-                  });
-        }
+      for (LayerTree tree : time >= openFromMillis ? openTrees() : treesAt(time)) {
+        tree.divide(
+            rows,
+            span,
+            (near, shape) -> {
+              int[] earlier =
+                  byTile.get(shape.tile()) instanceof Portion some ? some.rows : NO_ROWS;
+              int[] held = addHeld(earlier, shape.box(), rows, near);
+              if (held.length > 0) {
+                byTile.put(shape.tile(), new Portion(shape, held));
+              }
+            });
       }
     }
     return byTile.values();
+  }
+
+  private List<LayerTree> treesAt(long millis) {
+    var trees = new ArrayList<LayerTree>();
+    for (int i = firstEndingAfter(millis); i < layers.length; i++) {
+      if (layers[i].fromMillis <= millis && millis < layers[i].untilMillis) {
+        trees.add(layers[i].tree());
+      }
+    }
+    return trees;
+  }
+
+  /** The open tiles are of many layers, so a feed's rows go through one tree of them all. */
+  private List<LayerTree> openTrees() {
+    List<LayerTree> trees = openTrees;
+    if (trees == null) {
+      List<Shape> open = during(openFromMillis, Box.FOREVER).toList();
+      trees = Halves.areLeaves(open) ? List.of(new LayerTree(open)) : treesAt(openFromMillis);
+      openTrees = trees;
+    }
+    return trees;
   }
 
   private int firstEndingAfter(long millis) {
@@ -185,6 +210,9 @@ public final class Tiling {
     final long fromMillis;
     final long untilMillis;
 
+    /** The last time at which one of its tiles begins or ends. */
+    final long lastEdgeMillis;
+
     /** Built on first use, since old layers take no rows. Two threads may both build it. */
     private volatile @Nullable LayerTree tree;
 
@@ -192,14 +220,18 @@ public final class Tiling {
       this.blocks = blocks;
       long from = Box.FOREVER;
       long until = Long.MIN_VALUE;
+      long lastEdge = Long.MIN_VALUE;
       for (TileBlock block : blocks) {
         for (TileBlock.Kind kind : block.kinds()) {
           from = Math.min(from, kind.fromMillis());
           until = Math.max(until, kind.untilMillis());
+          boolean open = kind.untilMillis() == Box.FOREVER;
+          lastEdge = Math.max(lastEdge, open ? kind.fromMillis() : kind.untilMillis());
         }
       }
       fromMillis = from;
       untilMillis = until;
+      lastEdgeMillis = lastEdge;
     }
 
     boolean overlaps(long from, long until) {

@@ -48,12 +48,19 @@ public record Holdings(
   /**
    * One replica's size, and the time spent on its queries since the node took it.
    *
+   * @param addedRows the new rows since then, which dropped ones do not lessen
    * @param checked whether the node has written or read all of its files since it started
    */
   public record Load(
-      int tile, long rows, long sealedRows, long sealedBytes, long queryNanos, boolean checked) {
+      int tile,
+      long rows,
+      long addedRows,
+      long sealedRows,
+      long sealedBytes,
+      long queryNanos,
+      boolean checked) {
     public Load unchecked() {
-      return new Load(tile, rows, sealedRows, sealedBytes, queryNanos, false);
+      return new Load(tile, rows, addedRows, sealedRows, sealedBytes, queryNanos, false);
     }
   }
 

@@ -47,6 +47,7 @@ public final class LoadReports {
             new Holdings.Load(
                 replica.id(),
                 size.rows(),
+                size.addedRows(),
                 size.sealedRows(),
                 size.sealedBytes(),
                 replica.queryNanos.get(),

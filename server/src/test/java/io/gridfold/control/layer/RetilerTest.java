@@ -18,6 +18,7 @@ import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.Shape;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
+import io.gridfold.tile.Ranking;
 import io.gridfold.tile.replica.Holdings;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A leader hears of a made-up feed, with production settings. */
 class RetilerTest {
@@ -45,6 +48,7 @@ class RetilerTest {
 
   private int storedRate;
   private int timesSent = 1;
+  private long keptRows = Long.MAX_VALUE;
   private double searchCores;
   private double crowdShare;
   private Place crowd = new Place(0, 0);
@@ -113,21 +117,38 @@ class RetilerTest {
     }
   }
 
-  @Test
-  void aFullLayerGoesOnWithTheSameBoxesAndNodes() {
-    start(30, LARGE_MIB, 5);
-    run(200_000, 3);
+  @ParameterizedTest
+  @CsvSource({"3, 12, 12", "30, 60, 10"})
+  void fullTilesGoOnOneAtATimeOnEachNodeWithTheSameRanks(int nodes, int tiles, int mostWaves) {
+    start(nodes, LARGE_MIB, tiles);
+    run(tiles * 40_000, 3);
     List<Tile> before = open();
-    rows.merge(before.getFirst().id(), 128_000_000L, Long::sum);
-    run(200_000, 5);
+    before.forEach(tile -> rows.merge(tile.id(), leader.context.tuning().tileMaxRows(), Long::sum));
+    run(tiles * 40_000, 30 * mostWaves + 10);
 
-    assertEquals(10, map.tiles().size());
-    for (Tile tile : open()) {
-      Box place = tile.box().during(0, Box.FOREVER);
-      assertTrue(
-          before.stream()
-              .anyMatch(old -> old.box().equals(place) && old.replicas().equals(tile.replicas())));
+    assertEquals(2 * tiles, map.tiles().size());
+    for (Tile old : before) {
+      Tile next = open().stream().filter(tile -> meet(tile, old)).findAny().orElseThrow();
+      assertEquals(old.box(), next.box().during(0, Box.FOREVER));
+      for (NodeId node : holders(before)) {
+        assertEquals(Ranking.of(old, node, map), Ranking.of(next, node, map));
+      }
+      for (Tile other : open()) {
+        assertTrue(
+            other.equals(next)
+                || other.replicas().stream().noneMatch(next::isHeldBy)
+                || Math.abs(other.box().fromMillis() - next.box().fromMillis()) > 29_000);
+      }
     }
+  }
+
+  @Test
+  void rowsThatExpireAsFastAsTheyComeAreStillLoad() {
+    start(3, LARGE_MIB, 12);
+    keptRows = 100_000;
+    run(480_000, 100);
+
+    assertEquals(12, map.tiles().size());
   }
 
   @Test
@@ -146,7 +167,10 @@ class RetilerTest {
     crowdShare = 0.4;
     for (int move = 0; move < 30; move++) {
       crowd = new Place(random.nextInt(SIDE_E7), random.nextInt(SIDE_E7));
-      run(2_000_000, 20);
+      for (int second = 0; second < 20; second++) {
+        run(2_000_000, 1);
+        assertRoutesAsAScan();
+      }
       assertTrue(open().size() < 80, () -> open().size() + " tiles");
     }
 
@@ -154,6 +178,24 @@ class RetilerTest {
       List<Shape> shapes = map.tiling(1).during(millis, millis + 1).toList();
       assertEquals(1, shapes.stream().mapToDouble(RetilerTest::area).sum(), 1e-12);
       assertEquals(shapes.size(), Halves.inOrder(shapes).size());
+    }
+  }
+
+  /** Rows around the present, where planned tiles overlap the others. */
+  private void assertRoutesAsAScan() {
+    var points = new ArrayList<Traffic.Point>();
+    for (int i = 0; i < 200; i++) {
+      Place at = place();
+      long millis = Math.max(0, leader.nowNanos / MILLIS + random.nextInt(-10_000, 10_000));
+      points.add(new Traffic.Point(at.lonE7(), at.latE7(), millis, 1));
+    }
+    var routed = OldLayer.byTile(map.tiling(1), points);
+    for (Tile tile : map.tiles()) {
+      assertEquals(
+          points.stream()
+              .filter(one -> tile.box().contains(one.lonE7(), one.latE7(), one.timeMillis()))
+              .toList(),
+          routed.getOrDefault(tile.shape(), List.of()));
     }
   }
 
@@ -231,9 +273,10 @@ class RetilerTest {
     var loads = new HashMap<NodeId, List<Holdings.Load>>();
     for (Tile tile : map.tiles()) {
       int id = tile.id();
+      long added = rows.getOrDefault(id, 0L);
       var load =
           new Holdings.Load(
-              id, rows.getOrDefault(id, 0L), 0, 0, searchNanos.getOrDefault(id, 0L), true);
+              id, Math.min(keptRows, added), added, 0, 0, searchNanos.getOrDefault(id, 0L), true);
       tile.replicas()
           .forEach(node -> loads.computeIfAbsent(node, _ -> new ArrayList<>()).add(load));
     }

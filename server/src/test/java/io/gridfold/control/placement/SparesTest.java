@@ -117,7 +117,13 @@ class SparesTest {
       leader.nowNanos += SECONDS;
       var load =
           new Holdings.Load(
-              1, second * rowsPerSecond, 0, 0, second * queryCoresEach * SECONDS, true);
+              1,
+              second * rowsPerSecond,
+              second * rowsPerSecond,
+              0,
+              0,
+              second * queryCoresEach * SECONDS,
+              true);
       for (NodeId node : nodes) {
         boolean holds = leader.context.map().tile(1).replicas().contains(node);
         leader.beat(node, 0, holds ? List.of(load) : List.of(), List.of());
