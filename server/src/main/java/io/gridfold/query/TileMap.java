@@ -59,7 +59,7 @@ final class TileMap {
 
   private static void addHome(
       Map<String, List<Service.Home>> into, ClusterMap map, Tile tile, Predicate<NodeId> named) {
-    List<String> nodes = tile.replicas().stream().filter(named).map(NodeId::name).toList();
+    List<String> nodes = tile.replicas().stream().filter(named).map(NodeId::name).sorted().toList();
     if (nodes.size() < map.nodes().size()) {
       into.computeIfAbsent(map.datasetOf(tile).name(), _ -> new ArrayList<>())
           .add(new Service.Home(tile.box().during(0, Box.FOREVER), nodes));

@@ -136,9 +136,9 @@ class FullDiskTest {
     var handingOver = new AtomicBoolean();
     world
         .network()
-        .setFilter((_, _, message) -> {
+        .setWrapper((_, message) -> {
           handingOver.compareAndSet(false, message instanceof TileMessage.ScanPage);
-          return true;
+          return message;
         });
     for (int i = 0; !handingOver.get(); i++) {
       assertTrue(i < 30 * WRITES_PER_SECOND, "no layer is planned");

@@ -15,6 +15,7 @@ import io.gridfold.reading.Box;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -121,7 +122,8 @@ class LargeClusterTest {
     scene.world.runFor(SECONDS);
 
     assertTrue(before.size() >= 12, before::toString);
-    assertEquals(before, homes(node));
+    assertEquals(before.size(), homes(node).size());
+    assertEquals(Set.copyOf(before), Set.copyOf(homes(node)));
     finish();
   }
 

@@ -78,14 +78,18 @@ final class LayerJudge {
   }
 
   /** A sample is noisy, and a burst of late rows is no reason to divide a closed tile. */
-  private static int patience(Feed feed, Shape shape, TileCounts counts) {
+  private int patience(Feed feed, Shape shape, TileCounts counts) {
     if (shape.box().untilMillis() < Box.FOREVER) {
       return PATIENT_LOOKS / 8;
     }
     if (feed.points().size() == 1 || feed.weight(shape) > 2 * UNEVEN * feed.share()) {
       return 0;
     }
-    return counts.outgrowsItsNodes(feed.tile(shape), feed.weight(shape)) ? 1 : PATIENT_LOOKS / 8;
+    Tile tile = feed.tile(shape);
+    double stored = heartbeats.activity(tile).rowsPerSecond();
+    return stored > UNEVEN * feed.share() && counts.outgrowsItsNodes(tile, stored)
+        ? 0
+        : PATIENT_LOOKS / 8;
   }
 
   /** The groups of open tiles that should each become one. A lull is no reason to join them. */

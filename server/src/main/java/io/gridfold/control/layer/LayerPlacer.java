@@ -100,7 +100,9 @@ public final class LayerPlacer {
       double usualHeat =
           sets.nodes().stream()
               .mapToDouble(node -> placement.load(node, Measure.HEAT))
-              .average()
+              .sorted()
+              .skip(sets.nodeCount() / 2)
+              .findFirst()
               .orElse(0);
       old.forEach(placement::cool);
       return apart(heats, homes, usualHeat);

@@ -17,6 +17,10 @@ final class FirstWrites {
   static final long WATCH_NANOS = 100 * Tuning.MILLIS;
 
   private static final int LEAST_ROWS_A_TILE = 40;
+
+  /** Senders mostly stop at 1,000 rows or more, and reach that only under a heavy feed. */
+  private static final int LARGE_REQUEST_ROWS = 900;
+
   private static final int MOST_TILES = 64;
 
   /** One write may be all that a gateway sees of a heavy feed. */
@@ -29,7 +33,7 @@ final class FirstWrites {
     int rows = first.rows().size();
     return context.map().nodes().size() >= FirstPlaces.LEAST_NODES
         ? rows >= 2 * LEAST_ROWS_A_TILE
-        : rows >= TILES_UNSEEN * LEAST_ROWS_A_TILE && first.flow().isLive();
+        : rows >= LARGE_REQUEST_ROWS && first.flow().isLive();
   }
 
   /** As many as ask for the tiles that the feed needs, if the other gateways get as much. */

@@ -118,9 +118,9 @@ class IdleNodesTest {
     var begun = new AtomicBoolean();
     world
         .network()
-        .setFilter((_, _, message) -> {
+        .setWrapper((_, message) -> {
           begun.compareAndSet(false, message instanceof ScanPage);
-          return true;
+          return message;
         });
     assertTrue(world.runUntil(begun::get, 30 * SECONDS), "no layer is planned");
   }
