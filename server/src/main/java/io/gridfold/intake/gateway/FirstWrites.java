@@ -31,9 +31,11 @@ final class FirstWrites {
   /** On few nodes only a live feed in large requests is likely to need more than one tile. */
   static boolean canDraw(Context context, Write first) {
     int rows = first.rows().size();
+    // Tiles that are sized for a heavier feed need larger requests.
+    int large = Math.max(LARGE_REQUEST_ROWS, context.tuning().tileRowsPerSecond() / 50);
     return context.map().nodes().size() >= FirstPlaces.LEAST_NODES
         ? rows >= 2 * LEAST_ROWS_A_TILE
-        : rows >= LARGE_REQUEST_ROWS && first.flow().isLive();
+        : rows >= large && first.flow().isLive();
   }
 
   /** As many as ask for the tiles that the feed needs, if the other gateways get as much. */
