@@ -47,11 +47,14 @@ public final class FirstLayers implements Policy {
       Draft draft, int dataset, Tile.Stage stage, List<Place> places, LayerPlacer placer) {
     var points =
         places.stream().map(at -> new Traffic.Point(at.lonE7(), at.latE7(), 0, 1)).toList();
-    int most = placer.counts().most();
-    if (draft.map.nodes().size() < FirstPlaces.LEAST_NODES) {
-      // Few nodes may have hundreds of small datasets, so they guess only while tiles are few.
-      most -= draft.addedTiles() + draft.map.tiles().unsettled().size();
-    }
+    // This is a guess, and there may be hundreds of datasets. So it takes what others leave.
+    TileCounts counts = placer.counts();
+    int most =
+        Math.max(
+            counts.most() - counts.inUse(draft),
+            draft.map.nodes().size() < FirstPlaces.LEAST_NODES
+                ? 1
+                : Math.min(TileCounts.FEW_TILES, draft.map.nodes().size()));
     int tiles = Math.min(most, points.size() / FirstPlaces.FOR_A_TILE);
     List<Box> boxes = LayerDrawing.of(Box.ALL, points, tiles).boxes();
     var sets =

@@ -1,11 +1,13 @@
 package io.gridfold.control.layer;
 
+import io.gridfold.control.placement.Draft;
 import io.gridfold.control.placement.Placement;
 import io.gridfold.control.placement.Spares;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.Tile;
+import io.gridfold.reading.Box;
 import java.util.List;
 
 /** How many tiles a load should have, and how much one tile may take. It lives for one plan. */
@@ -14,7 +16,7 @@ public final class TileCounts {
   public static final double HEAVY = 8;
 
   /** A small cluster may have a tile for each core, up to so many. */
-  private static final int FEW_TILES = 12;
+  static final int FEW_TILES = 12;
 
   private final Context context;
   private final Placement placement;
@@ -46,6 +48,18 @@ public final class TileCounts {
   int most() {
     int cores = working.stream().mapToInt(node -> Math.min(node.cores(), 8)).sum();
     return Math.max(Math.clamp(cores, 4, FEW_TILES), cores / 2);
+  }
+
+  /** The open tiles of all divided datasets that are new or written. */
+  int inUse(Draft draft) {
+    return draft.addedTiles()
+        + (int)
+            draft.map.tiles().unsettled().stream()
+                .filter(
+                    tile -> tile.box().untilMillis() == Box.FOREVER && !tile.box().equals(Box.ALL))
+                .filter(tile ->
+                    tile.bornAt() > draft.trim || placement.activity(tile).rowsPerSecond() >= 1)
+                .count();
   }
 
   /** Whether so many rows and the tile's searches are together too much for one of its nodes. */

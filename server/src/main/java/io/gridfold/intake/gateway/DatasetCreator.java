@@ -49,31 +49,37 @@ final class DatasetCreator {
     }
     List<Write> waiting = awaitingDataset.computeIfAbsent(name, _ -> new ArrayList<>());
     waiting.add(write);
-    if (waiting.size() == 1) {
-      var created = new CompletableFuture<Long>();
-      Runnable retry =
-          () -> {
-            awaitingDataset.remove(name);
-            release(waiting);
-          };
-      context
-          .loop()
-          .after(
-              created,
-              _ -> retry.run(),
-              failure -> {
-                if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
-                  waiting.forEach(other -> other.done().completeExceptionally(refusal));
-                }
-                retry.run();
-              });
-      commands.createIfMissing(
-          name,
-          write.measurements(),
-          FirstWrites.places(context, waiting),
-          write.sending(),
-          created);
+    if (waiting.size() > 1) {
+      return;
     }
+    if (FirstWrites.hasManyNodes(context) && FirstWrites.canDraw(context, write)) {
+      context.loop().schedule(FirstWrites.GATHER_NANOS, () -> create(write, waiting));
+    } else {
+      create(write, waiting);
+    }
+  }
+
+  private void create(Write first, List<Write> waiting) {
+    String name = first.dataset();
+    var created = new CompletableFuture<Long>();
+    Runnable retry =
+        () -> {
+          awaitingDataset.remove(name);
+          release(waiting);
+        };
+    context
+        .loop()
+        .after(
+            created,
+            _ -> retry.run(),
+            failure -> {
+              if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
+                waiting.forEach(other -> other.done().completeExceptionally(refusal));
+              }
+              retry.run();
+            });
+    commands.createIfMissing(
+        name, first.measurements(), FirstWrites.places(context, waiting), first.sending(), created);
   }
 
   private void refuseIfStillAhead(Write write) {
@@ -89,19 +95,20 @@ final class DatasetCreator {
     if (!begun.get(dataset) && FirstWrites.canDraw(context, write)) {
       begun.set(dataset);
       if (FirstPlaces.areWanted(dataset, context)) {
-        var watched = new ArrayList<Write>();
-        awaitingLayer.put(dataset, watched);
+        var gathered = new ArrayList<Write>();
+        awaitingLayer.put(dataset, gathered);
         long deadlineNanos = context.nowNanos() + LAYER_NANOS;
         context
             .loop()
-            .schedule(FirstWrites.WATCH_NANOS, () -> askForLayer(dataset, watched, deadlineNanos));
+            .schedule(
+                FirstWrites.GATHER_NANOS, () -> askForLayer(dataset, gathered, deadlineNanos));
       }
     }
     return awaitingLayer.get(dataset) instanceof List<Write> waiting && waiting.add(write);
   }
 
-  private void askForLayer(int dataset, List<Write> watched, long deadlineNanos) {
-    List<Place> places = FirstWrites.places(context, watched);
+  private void askForLayer(int dataset, List<Write> gathered, long deadlineNanos) {
+    List<Place> places = FirstWrites.places(context, gathered);
     boolean asks = places.size() > FirstPlaces.FOR_A_TILE && places.stream().distinct().count() > 1;
     if (asks) {
       context.sendToLeader(new FirstPlaces(dataset, places));

@@ -13,45 +13,47 @@ import java.util.List;
  * would swamp one tile, and each tile that it outgrows stays in the queries' windows.
  */
 final class FirstWrites {
-  /** How long a gateway watches a feed begin, where its writes wait for their tiles anyway. */
-  static final long WATCH_NANOS = 100 * Tuning.MILLIS;
+  /** How long a gateway gathers them, where a layer may have many tiles. */
+  static final long GATHER_NANOS = 100 * Tuning.MILLIS;
 
-  private static final int LEAST_ROWS_A_TILE = 40;
+  private static final int ROWS_A_TILE = 40;
+  private static final int FEW_TILES = 12;
 
   /** Senders mostly stop at 1,000 rows or more, and reach that only under a heavy feed. */
   private static final int LARGE_REQUEST_ROWS = 900;
 
-  private static final int MOST_TILES = 64;
-
-  /** One write may be all that a gateway sees of a heavy feed. */
-  private static final int TILES_UNSEEN = 12;
+  private static final int MOST_TILES = 128;
 
   private FirstWrites() {}
 
-  /** On few nodes only a live feed in large requests is likely to need more than one tile. */
-  static boolean canDraw(Context context, Write first) {
-    int rows = first.rows().size();
-    // Tiles that are sized for a heavier feed need larger requests.
-    int large = Math.max(LARGE_REQUEST_ROWS, context.tuning().tileRowsPerSecond() / 50);
-    return context.map().nodes().size() >= FirstPlaces.LEAST_NODES
-        ? rows >= 2 * LEAST_ROWS_A_TILE
-        : rows >= large && first.flow().isLive();
+  static boolean hasManyNodes(Context context) {
+    return context.map().nodes().size() >= FirstPlaces.LEAST_NODES;
   }
 
-  /** As many as ask for the tiles that the feed needs, if the other gateways get as much. */
-  static List<Place> places(Context context, List<Write> watched) {
-    long rows = watched.stream().mapToLong(write -> write.rows().size()).sum();
-    int nodes = context.map().nodes().size();
-    double rowsPerSecond =
-        (double) (rows - watched.getFirst().rows().size())
-            * Math.min(nodes, context.tuning().fanOut())
-            * Tuning.SECONDS
-            / WATCH_NANOS;
-    long wanted =
-        Math.max((long) (rowsPerSecond / context.tuning().tileRowsPerSecond()), TILES_UNSEEN);
-    int most = canDraw(context, watched.getFirst()) ? MOST_TILES : 1;
-    int tiles = Math.clamp(Math.min(wanted, rows / LEAST_ROWS_A_TILE), 1, most);
-    return sample(watched, rows, tiles * FirstPlaces.FOR_A_TILE);
+  static boolean canDraw(Context context, Write first) {
+    return looksHeavy(context, first)
+        || (hasManyNodes(context) && first.rows().size() >= 2 * ROWS_A_TILE);
+  }
+
+  /** Tiles that are sized for a heavier feed need larger requests. */
+  private static boolean looksHeavy(Context context, Write write) {
+    return write.flow().isLive()
+        && write.rows().size()
+            >= Math.max(LARGE_REQUEST_ROWS, context.tuning().tileRowsPerSecond() / 50);
+  }
+
+  /**
+   * As many as ask for the tiles that the feed may need. Too many are joined after a minute, and
+   * too few may never catch up. But each small node that is given one must first compile its code.
+   */
+  static List<Place> places(Context context, List<Write> writes) {
+    Write first = writes.getFirst();
+    long rows = writes.stream().mapToLong(write -> write.rows().size()).sum();
+    int tiles =
+        looksHeavy(context, first) && !context.tuning().isSmall()
+            ? Math.clamp(rows / (ROWS_A_TILE / 3), 1, MOST_TILES)
+            : canDraw(context, first) ? Math.clamp(rows / ROWS_A_TILE, 1, FEW_TILES) : 1;
+    return sample(writes, rows, tiles * FirstPlaces.FOR_A_TILE);
   }
 
   /** Evenly, and some rows more than once if there are too few. */

@@ -21,6 +21,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * How a large cluster of small nodes comes by its tiles and streams. Each is sized for 400 rows a
@@ -65,6 +67,29 @@ class NewLayersTest {
     finish(fleet);
     rig.cluster().members().forEach(node -> node.host().losePower());
     rig.health().await();
+    finish(fleet);
+  }
+
+  /** With large nodes' settings. A second such feed finds the room for tiles taken. */
+  @ParameterizedTest
+  @CsvSource({"3, 1", "13, 12"})
+  void aLiveFeedInLargeRequestsBeginsOnAllTheTilesThatTheCoresCanUse(int nodes, int secondTiles) {
+    Settings large = Settings.standard(4L << 30);
+    Rig rig = Rig.start(world, new Settings(large.tuning(), large.store(), 4), nodes, nodes);
+    rig.health().await();
+    Fleet fleet = feed(rig, 4_000, 1_000, 0);
+    world.runFor(SECONDS);
+    int first = tiles(rig).size();
+    assertEquals(Math.max(12, 2 * nodes), first);
+    assertEquals(0, world.meters().count("gridfold_tile_splits_total"));
+
+    var batch =
+        rig.history()
+            .dataset("other")
+            .newBatch(rig.history().dataset("speed").readings().stream().limit(1_000).toList());
+    rig.insist("a write", outcome -> rig.client().write(rig.anyNode(), batch, outcome));
+    rig.health().await(() -> tiles(rig).size() > first, "it has no tile");
+    assertEquals(first + secondTiles, tiles(rig).size());
     finish(fleet);
   }
 
