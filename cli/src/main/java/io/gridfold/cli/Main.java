@@ -16,6 +16,7 @@ import io.gridfold.cli.data.ExportCommand;
 import io.gridfold.cli.data.ImportCommand;
 import io.gridfold.cli.data.QueryCommand;
 import io.gridfold.cli.data.RestoreCommand;
+import io.gridfold.cli.data.SensorsCommand;
 import io.gridfold.cli.kafka.IngestCommand;
 import io.gridfold.cli.local.DemoCommand;
 import io.gridfold.cli.local.LocalCommand;
@@ -68,6 +69,7 @@ public final class Main {
     commands.put("chaos", () -> new ChaosCommand());
     commands.put("sim", () -> new SimCommand());
     commands.put("query", () -> new QueryCommand());
+    commands.put("sensors", () -> new SensorsCommand());
     commands.put("import", () -> new ImportCommand());
     commands.put("export", () -> new ExportCommand());
     commands.put("ingest", () -> new IngestCommand());

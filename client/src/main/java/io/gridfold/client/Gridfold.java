@@ -112,6 +112,23 @@ public final class Gridfold {
     return get(query.with("cols", "" + cols).with("rows", "" + rows).path("grid"), Grid.class);
   }
 
+  /** Each sensor's totals and last reading. The query may choose 10,000 sensors. */
+  public Sensors sensors(Query query) {
+    return Json.read(sensorsText(query), Sensors.class);
+  }
+
+  /** The same as the node sends it, in the query's {@code format}. */
+  public byte[] sensorsText(Query query) {
+    String path = new Query(query.dataset(), query.parameters()).path("sensors");
+    return caller
+        .read(
+            query.sensors().isEmpty()
+                ? Request.get(path, false)
+                : new Request(
+                    "POST", path, "application/json", Json.sensors(query.sensors()), false))
+        .bytes();
+  }
+
   /** The matching readings as CSV, at one cut. Close it. */
   public Download export(Query query) {
     return download(query.path("readings"));

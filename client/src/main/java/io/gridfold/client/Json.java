@@ -35,6 +35,10 @@ final class Json {
     }
   }
 
+  static byte[] sensors(List<String> ids) {
+    return MAPPER.writeValueAsBytes(Map.of("sensors", ids));
+  }
+
   /** In the datasets' order. */
   static Map<String, WriteResult> writeResults(
       byte[] reply, List<String> datasets, Attempts attempts) {

@@ -7,15 +7,23 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 
 /** Which readings of a dataset to ask about. Immutable: each method gives a new query. */
-public record Query(String dataset, Map<String, String> parameters) {
+public record Query(String dataset, Map<String, String> parameters, List<String> sensors) {
   public Query {
     parameters = Map.copyOf(parameters);
+    sensors = List.copyOf(sensors);
+  }
+
+  public Query(String dataset, Map<String, String> parameters) {
+    this(dataset, parameters, List.of());
   }
 
   /** Everywhere and at all times. */
@@ -51,6 +59,31 @@ public record Query(String dataset, Map<String, String> parameters) {
   /** Only readings with these tags, as in {@code class:car|truck,heading:315..45}. */
   public Query where(String tags) {
     return with("where", tags);
+  }
+
+  /**
+   * Only these sensors' readings, of which there must be one at least. It needs the right to
+   * export.
+   */
+  public Query ofSensors(Collection<String> ids) {
+    if (ids.isEmpty()) {
+      throw new IllegalArgumentException("choose one sensor at least");
+    }
+    return new Query(dataset, parameters, List.copyOf(ids));
+  }
+
+  public Query ofSensors(String... ids) {
+    return ofSensors(List.of(ids));
+  }
+
+  /** For {@link Gridfold#sensors}: only those whose last reading lies in this box. */
+  public Query lastIn(double west, double south, double east, double north) {
+    return withNumbers("last_in", west, south, east, north);
+  }
+
+  /** For {@link Gridfold#sensors}: the first so many in an order, such as {@code -max}. */
+  public Query first(int limit, String order) {
+    return with("limit", Integer.toString(limit)).with("order", order);
   }
 
   private Query withNumbers(String name, double... numbers) {
@@ -109,7 +142,7 @@ public record Query(String dataset, Map<String, String> parameters) {
   public Query with(String name, String value) {
     var changed = new TreeMap<>(parameters);
     changed.put(name, value);
-    return new Query(dataset, changed);
+    return new Query(dataset, changed, sensors);
   }
 
   /** The path of the dataset itself. */
@@ -120,9 +153,10 @@ public record Query(String dataset, Map<String, String> parameters) {
   /** The path and parameters of one of the dataset's resources, such as {@code aggregate}. */
   public String path(String resource) {
     String path = datasetPath() + "/" + resource;
-    return parameters.isEmpty()
+    return parameters.isEmpty() && sensors.isEmpty()
         ? path
-        : parameters.entrySet().stream()
+        : Stream.concat(
+                parameters.entrySet().stream(), sensors.stream().map(id -> Map.entry("sensor", id)))
             .map(entry -> encode(entry.getKey()) + "=" + encode(entry.getValue()))
             .collect(Collectors.joining("&", path + "?", ""));
   }

@@ -26,6 +26,9 @@ public final class BreakdownVisitor implements Visitor {
   /** A bucket with fewer rows is not worth an array of counts. */
   private static final int FEW_ROWS = 512;
 
+  private static final int WHOLE_ROWS =
+      Column.setOf(Column.LON, Column.LAT, Column.TIME, Column.TAGS, Column.SENSOR);
+
   private static final int[] NO_OFFSETS = new int[RowChunk.MOST_ROWS];
 
   private final Breakdown asked;
@@ -55,13 +58,14 @@ public final class BreakdownVisitor implements Visitor {
     this.asked = asked;
     totals = new Totals(buckets);
     byValue = new ValueTallies(asked.byValue() ? VALUE_SLOTS : ValueTallies.FEW_SLOTS);
-    bySensor = new SensorTallies(buckets);
+    bySensor = new SensorTallies(buckets, asked.withLast());
     codes = new int[asked.bySensor() ? numbers.length : 0];
   }
 
   @Override
   public int columns() {
-    return 1 << Column.VALUE | (asked.bySensor() && !full ? 1 << Column.SENSOR : 0);
+    int tallied = asked.withLast() ? WHOLE_ROWS : asked.bySensor() ? 1 << Column.SENSOR : 0;
+    return 1 << Column.VALUE | (full ? 0 : tallied);
   }
 
   @Override
@@ -148,12 +152,33 @@ public final class BreakdownVisitor implements Visitor {
     }
   }
 
+  private void addWithLast(RowChunk chunk, long[] marks, int firstBucket, int[] offsets) {
+    SensorSums sums = bySensor.sums;
+    long[] times = chunk.read(Column.TIME);
+    long[] lats = chunk.read(Column.LAT);
+    long[] lons = chunk.read(Column.LON);
+    long[] tags = chunk.read(Column.TAGS);
+    for (int word = 0, words = Marks.words(chunk.rows()); word < words; word++) {
+      for (long rest = marks[word]; rest != 0; rest &= rest - 1) {
+        int row = Long.SIZE * word + Long.numberOfTrailingZeros(rest);
+        int entry = bySensor.entry(firstBucket + offsets[row], codes[row]);
+        long valueE6 = valueE6(row);
+        long place = SensorSums.place((int) lats[row], (int) lons[row]);
+        sums.offerExtremes(entry, valueE6, valueE6);
+        sums.offerLast(entry, times[row], place, valueE6, tags[row]);
+        sums.add(entry, valueE6);
+      }
+    }
+  }
+
   private void finish(RowChunk chunk, long[] marks, int firstBucket, int[] offsets) {
     long spareWords = Math.min(asked.mostWords(), room.assuredWords());
-    if (asked.bySensor()) {
+    if (asked.withLast()) {
+      addWithLast(chunk, marks, firstBucket, offsets);
+    } else if (asked.bySensor()) {
       addBySensor(marks, chunk.rows(), firstBucket, offsets);
-      bySensor.mergeBeyond(spareWords / 2);
     }
+    bySensor.mergeBeyond(spareWords / 2);
     if (countWords / 4 > spareWords) {
       moveCounts();
     }
@@ -170,7 +195,7 @@ public final class BreakdownVisitor implements Visitor {
   /** Counts need no index, spare room or copy. */
   private boolean isTooLong() {
     return full
-        || talliedRows > Breakdown.mostRows(asked.bySensor())
+        || talliedRows > asked.mostRows()
         || byValue.used + bySensor.leastWords() > asked.mostWords()
         || !room.growTo(byValue.used + bySensor.words() + countWords / 4);
   }

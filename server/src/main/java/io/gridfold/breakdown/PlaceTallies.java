@@ -10,20 +10,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlaceTallies {
   final List<TileTallies> tiles;
-  private final SensorSums sums = new SensorSums();
+  private final SensorSums sums;
+
+  /** Without last readings, it stays empty for a single tile. */
+  final DistinctSensors sensors = new DistinctSensors();
 
   /** By tile and by its code, a number that a sensor has in all of them. */
   private int @Nullable [][] numbers;
 
   public PlaceTallies(List<TileTallies> tiles) {
+    this(tiles, false);
+  }
+
+  PlaceTallies(List<TileTallies> tiles, boolean withLast) {
     this.tiles = tiles;
+    sums = new SensorSums(withLast);
   }
 
   /** An entry for each sensor in a range of buckets. The next call uses them again. */
   SensorSums sensorsIn(int fromBucket, int untilBucket) {
     if (numbers == null) {
-      var sensors = new DistinctSensors();
-      numbers = tiles.stream().map(tile -> number(tile, sensors)).toArray(int[][]::new);
+      numbers = tiles.stream().map(this::number).toArray(int[][]::new);
     }
     sums.clear();
     for (int index = 0; index < tiles.size(); index++) {
@@ -38,9 +45,9 @@ public final class PlaceTallies {
   }
 
   /** A tile's own codes are distinct already. */
-  private int[] number(TileTallies tile, DistinctSensors sensors) {
+  private int[] number(TileTallies tile) {
     int[] codes = IntStream.range(0, tile.sensors()).toArray();
-    if (tiles.size() > 1) {
+    if (tiles.size() > 1 || sums.withLast) {
       sensors.number(tile, codes, codes.length);
     }
     return codes;

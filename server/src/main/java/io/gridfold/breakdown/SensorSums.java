@@ -5,21 +5,45 @@ import java.math.BigInteger;
 import java.util.Arrays;
 
 /**
- * A count and a sum for pairs of a bucket and a sensor. Sensors are small numbers, so nothing is
- * hashed. One thread uses it.
+ * A count and a sum for pairs of a bucket and a sensor, and perhaps the extremes and the last
+ * reading. Sensors are small numbers, so nothing is hashed. One thread uses it.
  */
 final class SensorSums extends Entries {
   /** The low half is the sensor. The high one is what the sum has beyond its low word. */
   private static final int SENSOR_AND_SUM_HIGH = 1;
 
   private static final int SUM_LOW = 2;
-  static final int WIDTH = 3;
+
+  /** The further words of an entry with its last reading. Time, place and value are its order. */
+  static final int MIN = 3;
+
+  static final int MAX = 4;
+  static final int TIME = 5;
+  private static final int PLACE = 6;
+  static final int VALUE = 7;
+  static final int TAGS = 8;
+
+  final boolean withLast;
 
   /** By sensor, the entry that was last merged into. */
   private int[] latest = {};
 
-  SensorSums() {
-    super(WIDTH);
+  SensorSums(boolean withLast) {
+    super(withLast ? TAGS + 1 : MIN);
+    this.withLast = withLast;
+  }
+
+  /** It is ordered by latitude, and then by longitude. */
+  static long place(int latE7, int lonE7) {
+    return ((long) latE7 << Integer.SIZE) + lonE7;
+  }
+
+  int lonE7(int entry) {
+    return (int) words[entry + PLACE];
+  }
+
+  int latE7(int entry) {
+    return (int) ((words[entry + PLACE] - lonE7(entry)) >> Integer.SIZE);
   }
 
   static int sensor(long[] words, int entry) {
@@ -56,6 +80,25 @@ final class SensorSums extends Entries {
     add(entry, 1, valueE6 >> 63, valueE6);
   }
 
+  /** It comes before the same rows are added. */
+  void offerExtremes(int entry, long minE6, long maxE6) {
+    boolean first = count(words, entry) == 0;
+    words[entry + MIN] = first ? minE6 : Math.min(minE6, words[entry + MIN]);
+    words[entry + MAX] = first ? maxE6 : Math.max(maxE6, words[entry + MAX]);
+  }
+
+  /** So does this. */
+  void offerLast(int entry, long timeMillis, long place, long valueE6, long tags) {
+    int sign = count(words, entry) == 0 ? 1 : Long.compare(timeMillis, words[entry + TIME]);
+    sign = sign != 0 ? sign : Long.compare(place, words[entry + PLACE]);
+    if (sign > 0 || (sign == 0 && valueE6 > words[entry + VALUE])) {
+      words[entry + TIME] = timeMillis;
+      words[entry + PLACE] = place;
+      words[entry + VALUE] = valueE6;
+      words[entry + TAGS] = tags;
+    }
+  }
+
   private void add(int entry, long count, long high, long low) {
     long before = words[entry + SUM_LOW];
     long after = before + low;
@@ -73,7 +116,17 @@ final class SensorSums extends Entries {
     if (!isOf(latest[sensor], bucket, sensor)) {
       latest[sensor] = make(bucket, sensor);
     }
-    add(latest[sensor], count(others, other), sumHigh(others, other), sumLow(others, other));
+    int entry = latest[sensor];
+    if (withLast) {
+      offerExtremes(entry, others[other + MIN], others[other + MAX]);
+      offerLast(
+          entry,
+          others[other + TIME],
+          others[other + PLACE],
+          others[other + VALUE],
+          others[other + TAGS]);
+    }
+    add(entry, count(others, other), sumHigh(others, other), sumLow(others, other));
   }
 
   void clear() {

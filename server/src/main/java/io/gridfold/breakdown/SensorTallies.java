@@ -15,7 +15,7 @@ final class SensorTallies {
   private static final int MOST_SLOTS = 1 << 20;
 
   final DistinctSensors sensors = new DistinctSensors();
-  SensorSums sums = new SensorSums();
+  SensorSums sums;
 
   private final int buckets;
   private @Nullable SensorNames source;
@@ -28,7 +28,8 @@ final class SensorTallies {
   /** By a code's low bits, the entry that was last added to. */
   private int[] recent = {};
 
-  SensorTallies(int buckets) {
+  SensorTallies(int buckets, boolean withLast) {
+    sums = new SensorSums(withLast);
     this.buckets = buckets;
   }
 
@@ -74,7 +75,7 @@ final class SensorTallies {
   /** Leaves one entry for each pair, in order of bucket. */
   void merge() {
     name();
-    var distinct = new SensorSums();
+    var distinct = new SensorSums(sums.withLast);
     long[] words = sums.words;
     int[] order = sums.byBucket(buckets);
     for (int i = 0; i < order.length; i++) {

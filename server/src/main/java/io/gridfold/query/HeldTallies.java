@@ -44,11 +44,11 @@ final class HeldTallies {
     long bytes = claim.bytes() + (long) Long.BYTES * packed.length;
     var tile = new TileTallies(packed);
     rows += tile.rows();
-    if (rows > Breakdown.mostRows(asked.bySensor())) {
+    if (rows > asked.mostRows()) {
       return new Refusal(
           Refusal.Reason.TOO_LARGE,
           "this may scan %d readings, but its places have at least %d; ask for a smaller place or a shorter time"
-              .formatted(Breakdown.mostRows(asked.bySensor()), rows));
+              .formatted(asked.mostRows(), rows));
     }
     if (tile.wereDropped() || bytes > mostBytes) {
       return new Refusal(

@@ -1,5 +1,8 @@
 package io.gridfold.reading;
 
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +70,17 @@ public record Buckets(
   public Buckets with(@Nullable Fold newFold, @Nullable Breakdown newBreakdown) {
     return new Buckets(
         lonEdgesE7, latEdgesE7, timeEdgesMillis, selection, asked, newFold, newBreakdown);
+  }
+
+  /** The same question for so many strips of its one column, from west to east. */
+  public List<Buckets> strips(int count) {
+    long width = (long) lonEdgesE7[1] - lonEdgesE7[0];
+    IntUnaryOperator edge = strip -> (int) (lonEdgesE7[0] + width * strip / count);
+    return IntStream.range(0, count)
+        .mapToObj(strip -> new int[] {edge.applyAsInt(strip), edge.applyAsInt(strip + 1)})
+        .map(lons ->
+            new Buckets(lons, latEdgesE7, timeEdgesMillis, selection, asked, fold, breakdown))
+        .toList();
   }
 
   public int columns() {

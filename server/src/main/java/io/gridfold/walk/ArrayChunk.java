@@ -71,7 +71,12 @@ public abstract class ArrayChunk extends RowChunk {
   @Override
   public final long[] read(int column) {
     long[] fields = buffer(column);
-    if (column == Column.LON || column == Column.LAT) {
+    if (column == Column.TAGS) {
+      char[] tags = tags();
+      for (int row = 0; row < rows(); row++) {
+        fields[row] = tags.length == 0 ? 0 : tags[start + row];
+      }
+    } else if (column == Column.LON || column == Column.LAT) {
       int[] coordinates = column == Column.LON ? lonsE7 : latsE7;
       for (int row = 0; row < rows(); row++) {
         fields[row] = coordinates[start + row];

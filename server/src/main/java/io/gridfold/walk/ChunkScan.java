@@ -26,7 +26,7 @@ final class ChunkScan {
   private final Points points = new Points(RowChunk.MOST_ROWS);
   private final Division division = new Division(this);
   private final ListedRows listedRows = new ListedRows();
-  private final long[][] buffers = new long[Column.COUNT][0];
+  private final long[][] buffers = new long[Column.TAGS + 1][0];
   private boolean hasPoints;
 
   private ChunkScan() {}

@@ -7,7 +7,7 @@ public final class Column {
   public static final int TIME = 2;
   public static final int VALUE = 3;
 
-  /** These two have no bounds, and are read by methods of their own. */
+  /** These two have no bounds. Sensors are read by a method of their own. */
   public static final int TAGS = 4;
 
   public static final int SENSOR = 5;

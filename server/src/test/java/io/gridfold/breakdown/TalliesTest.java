@@ -50,10 +50,10 @@ class TalliesTest {
   void averagesOfManyHugeValuesAreOrderedExactly(@ForAll long seed) {
     var random = new Random(seed);
     long middle = random.nextBoolean() ? 0 : random.nextLong(-1L << 60, 1L << 60);
-    var sums = new SensorSums();
+    var sums = new SensorSums(false);
     var exact = new ArrayList<Map.Entry<BigInteger, BigInteger>>();
     for (int sensor = random.nextInt(1, 40); sensor > 0; sensor--) {
-      var own = new SensorSums();
+      var own = new SensorSums(false);
       own.add(own.make(0, 0), middle);
       int doublings = random.nextInt(26, 28);
       for (int i = 0; i < doublings; i++) {

@@ -1,5 +1,7 @@
 package io.gridfold.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.gridfold.api.Changes;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.Erasure;
@@ -87,6 +89,7 @@ public final class MemoryService implements Service {
   private long cut = 1;
 
   private <T> CompletableFuture<T> answer(Supplier<T> work) {
+    CompletableFuture<Void> gate = this.gate;
     CompletableFuture<T> future =
         gate.thenApplyAsync(_ -> {
           if (refusal != null) {
@@ -193,6 +196,10 @@ public final class MemoryService implements Service {
   private static boolean selects(Selection selection, int place, Reading r) {
     return r.value >= selection.minE6()
         && r.value <= selection.maxE6()
+        && (selection.sensors() == null
+            || selection
+                .sensors()
+                .contains(r.sensor.getBytes(UTF_8), 0, r.sensor.getBytes(UTF_8).length))
         && (selection.regions().isEmpty()
             || Geometry.holds(selection.regions().get(place), r.lon, r.lat));
   }

@@ -43,6 +43,9 @@ class OpenApiTest {
       aggregate|format=csv|
       grid||
       grid|format=geojson|
+      sensors|order=-max&limit=3|
+      sensors|format=csv|
+      chosenSensors||{"sensors":["7"]}
       pieces|level=24&pieces=0_0,1_0|
       pieces|level=24&pieces=0_0&window=10m&format=packed|
       watch||

@@ -25,6 +25,8 @@ class RightsTest {
       POST /write write
       POST /api/v2/write write
       GET /v1/datasets/{name}/readings export
+      GET /v1/datasets/{name}/sensors export
+      POST /v1/datasets/{name}/sensors export
       GET /v1/datasets/{name}/aggregate read
       GET /v1/datasets/{name}/grid read
       GET /v1/datasets/{name}/pieces read

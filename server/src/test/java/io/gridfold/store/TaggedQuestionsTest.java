@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.breakdown.PlaceTallies;
+import io.gridfold.breakdown.SensorRows;
 import io.gridfold.breakdown.TileTallies;
 import io.gridfold.breakdown.WindowTallies;
 import io.gridfold.reading.Box;
@@ -18,6 +19,8 @@ import io.gridfold.reading.Where;
 import io.gridfold.region.Geometry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -186,6 +189,9 @@ class TaggedQuestionsTest {
     var beside = new Totals(buckets.count());
     tile.addTotalsTo(beside);
     Map<Integer, List<Reading>> expected = scan(buckets);
+    if (buckets.count() == 1) {
+      verifyLasts(buckets, expected.getOrDefault(0, List.of()));
+    }
     for (int bucket = 0; bucket < buckets.count(); bucket++) {
       List<Reading> own = expected.getOrDefault(bucket, List.of());
       long[] values = own.stream().mapToLong(Reading::value).sorted().toArray();
@@ -205,6 +211,41 @@ class TaggedQuestionsTest {
         }
       }
     }
+  }
+
+  /** In strips, whose rows the gateway must join as it does tiles'. */
+  private void verifyLasts(Buckets buckets, List<Reading> own) {
+    var all =
+        new SensorRows(
+            buckets
+                .with(buckets.fold(), Breakdown.ofLasts(new long[] {0, Box.FOREVER}))
+                .strips(3)
+                .stream()
+                .map(strip -> new TileTallies(rig.store.current().packed(Box.ALL, strip)))
+                .toList());
+    var bySensor = new HashMap<>(own.stream().collect(Collectors.groupingBy(Reading::sensor)));
+    for (SensorRows.Row row :
+        all.first(all.lastIn(List.of(Box.ALL)), SensorRows.Order.TIME, true, 1 << 30)) {
+      List<Reading> its = bySensor.remove(row.sensor());
+      Reading last =
+          Collections.max(
+              its,
+              Comparator.comparingLong(Reading::time)
+                  .thenComparingInt(Reading::lat)
+                  .thenComparingInt(Reading::lon)
+                  .thenComparingLong(Reading::value));
+      assertEquals(
+          last,
+          new Reading(row.sensor(), row.timeMillis(), row.latE7(), row.lonE7(), row.valueE6()));
+      assertEquals(tags.get(last), row.tags());
+      var values = its.stream().mapToLong(Reading::value).summaryStatistics();
+      Totals totals = row.totals();
+      assertEquals(
+          List.of(values.getCount(), values.getSum(), values.getMin(), values.getMax()),
+          List.of(
+              totals.count(0), totals.sumE6(0).longValueExact(), totals.minE6(0), totals.maxE6(0)));
+    }
+    assertEquals(Map.of(), bySensor);
   }
 
   private static void verifySensors(List<Reading> own, WindowTallies.MiddleSensor middle) {

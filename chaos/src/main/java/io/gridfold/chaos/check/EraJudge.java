@@ -158,7 +158,13 @@ final class EraJudge {
           if (claim
               .probes()
               .get(p)
-              .contains(row.lonE7(), row.latE7(), row.timeMs(), row.valueE6(), row.tags())) {
+              .contains(
+                  row.sensor(),
+                  row.lonE7(),
+                  row.latE7(),
+                  row.timeMs(),
+                  row.valueE6(),
+                  row.tags())) {
             tallies[p].add(row);
           }
         }

@@ -79,10 +79,10 @@ record Probe(
         : (int) (low + Math.ceilDiv(((long) high - low) * index, (long) cells));
   }
 
-  boolean contains(int lonE7, int latE7, long timeMs, long valueE6, Tags tags) {
+  boolean contains(long sensor, int lonE7, int latE7, long timeMs, long valueE6, Tags tags) {
     return box.contains(lonE7, latE7)
         && timeMs >= fromMs
         && timeMs < toMs
-        && (narrowing == null || narrowing.keeps(lonE7, latE7, valueE6, tags));
+        && (narrowing == null || narrowing.keeps(sensor, lonE7, latE7, valueE6, tags));
   }
 }

@@ -21,7 +21,8 @@ final class RowTree {
   private static final int VALUE = 4;
   private static final int FINGERPRINT = 5;
   private static final int TAGS = 6;
-  private static final int WIDTH = 7;
+  private static final int SENSOR = 7;
+  private static final int WIDTH = 8;
 
   /** Collects rows, each with the cut from which it counts. */
   static final class Builder {
@@ -39,6 +40,7 @@ final class RowTree {
       rows[end + VALUE] = row.valueE6();
       rows[end + FINGERPRINT] = row.fingerprint();
       rows[end + TAGS] = row.tags().code();
+      rows[end + SENSOR] = row.sensor();
       end += WIDTH;
     }
 
@@ -106,6 +108,7 @@ final class RowTree {
       for (int at = node.from; at < node.to; at += WIDTH) {
         if (rows[at + CUT] <= cut
             && probe.contains(
+                rows[at + SENSOR],
                 (int) rows[at + LON],
                 (int) rows[at + LAT],
                 rows[at + TIME],

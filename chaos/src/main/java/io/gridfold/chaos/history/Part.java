@@ -16,7 +16,7 @@ public record Part(long fromMs, long toMs, int cell, Summary summary) {
   public record Summary(long count, BigInteger sumE6, long minE6, long maxE6, long fingerprint) {
     public static final Summary EMPTY = new Summary(0, BigInteger.ZERO, 0, 0, 0);
 
-    Summary plus(Summary other) {
+    public Summary plus(Summary other) {
       if (count == 0 || other.count == 0) {
         return count == 0 ? other : this;
       }

@@ -70,6 +70,18 @@ public record Query(
         Kind.GRID, dataset, box, fromMs, toMs, false, 0, 0, across, up, narrowing, piece);
   }
 
+  public Query of(Cars cars) {
+    return narrowed(
+        narrowing == null
+            ? new Narrowing(null, -Narrowing.BEYOND_E6, Narrowing.BEYOND_E6, null, cars)
+            : new Narrowing(
+                narrowing.outline(),
+                narrowing.minE6(),
+                narrowing.maxE6(),
+                narrowing.where(),
+                cars));
+  }
+
   /** A region takes the place of the box. */
   public Query narrowed(Narrowing to) {
     Box around = to.outline() == null ? box : to.outline().box();

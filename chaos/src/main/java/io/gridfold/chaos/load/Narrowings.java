@@ -1,6 +1,7 @@
 package io.gridfold.chaos.load;
 
 import static io.gridfold.chaos.fleet.Box.DEGREE;
+import static io.gridfold.chaos.history.Narrowing.BEYOND_E6;
 
 import io.gridfold.chaos.fleet.Box;
 import io.gridfold.chaos.fleet.Fleet;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Narrowings {
   private static final long MOVING_E6 = 3_000_000;
-  private static final long BEYOND_E6 = 1_000_000_000_000_000_000L;
 
   private Narrowings() {}
 

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.joining;
 import io.gridfold.chaos.fleet.Box;
 import io.gridfold.chaos.fleet.Outline;
 import io.gridfold.chaos.history.Call;
+import io.gridfold.chaos.history.Cars;
 import io.gridfold.chaos.history.Event;
 import io.gridfold.chaos.history.History;
 import io.gridfold.chaos.history.Narrowing;
@@ -215,7 +216,7 @@ record Readers(Api api, History history) {
     return new BufferedReader(new InputStreamReader(body, UTF_8));
   }
 
-  private static String path(Query query, String endpoint) {
+  static String path(Query query, String endpoint) {
     String path = "/v1/datasets/" + query.dataset() + "/" + endpoint + "?";
     if (!(query.narrowing() instanceof Narrowing narrowing)) {
       return path + bbox(query.box());
@@ -231,7 +232,12 @@ record Readers(Api api, History history) {
         narrowing.where() instanceof Where where
             ? "&where=" + URLEncoder.encode(where.text(), UTF_8)
             : "";
-    return path + place + "&" + values(narrowing) + tags;
+    return path
+        + place
+        + "&"
+        + values(narrowing)
+        + tags
+        + (narrowing.cars() instanceof Cars cars ? cars.text() : "");
   }
 
   private static String bbox(Box box) {
@@ -246,7 +252,7 @@ record Readers(Api api, History history) {
             decimal(box.northE7(), 7));
   }
 
-  private static String span(Query query) {
+  static String span(Query query) {
     String bounds =
         query.relative()
             ? "&from=now-" + (query.toMs() - query.fromMs()) + "ms&to=now"

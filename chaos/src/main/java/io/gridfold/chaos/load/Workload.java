@@ -129,6 +129,13 @@ public final class Workload {
     every(5, tagged::write);
     onAnyNode("declaration", 1, 1, (node, _) -> tagged.declare(node));
     onAnyNode("tagged query", 8, 32, tagged::read);
+    var cars = new Dispatchers(readers, Math.max(1, rates.readingsPerSecond()));
+    onAnyNode(
+        "car query",
+        2,
+        4,
+        (node, random) -> cars.ask(node, TRAFFIC, questions.cityBox(crowd(), random), random));
+    onAnyNode("car query", 1, 4, (node, random) -> cars.ask(node, AWKWARD, Box.WORLD, random));
   }
 
   /** Waits for every request to end. */

@@ -27,9 +27,6 @@ import picocli.CommandLine.Option;
 public final class ExportCommand implements Callable<Integer> {
   @Mixin private SelectionOptions selection;
 
-  @Option(names = "--sensor", paramLabel = "ID", description = "Only this sensor's readings.")
-  private @Nullable String sensor;
-
   @Option(
       names = "--format",
       description =
@@ -67,11 +64,7 @@ public final class ExportCommand implements Callable<Integer> {
         Saver.isStream(output) && format.needsBreakMark()
             ? (in, out) -> stream(client, format, in, out)
             : (in, out) -> copy(client, format, in, out);
-    Saver.save(
-        () -> client.export(SelectionOptions.with(selection.query(), "sensor", sensor)),
-        output,
-        copy,
-        keepsOld);
+    Saver.save(() -> client.export(selection.query()), output, copy, keepsOld);
     if (!Saver.isStream(output)) {
       FileStamp.putIfSmall(output);
     }

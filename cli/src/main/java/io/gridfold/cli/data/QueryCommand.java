@@ -28,7 +28,7 @@ public final class QueryCommand implements Callable<Integer> {
     GEOJSON
   }
 
-  private static final JsonMapper EXACT_JSON =
+  static final JsonMapper EXACT_JSON =
       JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
 
   @Mixin private SelectionOptions selection;
@@ -158,7 +158,7 @@ public final class QueryCommand implements Callable<Integer> {
         : List.copyOf(lines.get(0).propertyNames());
   }
 
-  private static List<String> cells(JsonNode line, List<String> header, String none) {
+  static List<String> cells(JsonNode line, List<String> header, String none) {
     return header.stream()
         .map(line::path)
         .map(cell ->

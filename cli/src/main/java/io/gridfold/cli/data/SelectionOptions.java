@@ -1,6 +1,8 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.client.Query;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -38,6 +40,12 @@ final class SelectionOptions {
   private @Nullable String where;
 
   @Option(
+      names = "--sensor",
+      paramLabel = "ID",
+      description = "Only this sensor's readings. It may be repeated.")
+  private List<String> sensors = new ArrayList<>();
+
+  @Option(
       names = "--from",
       paramLabel = "TIME",
       description = "RFC 3339, epoch milliseconds, or such as now-10m. Default: 1970.")
@@ -53,7 +61,8 @@ final class SelectionOptions {
   private @Nullable String tz;
 
   Query query() {
-    Query times = with(with(with(Query.of(dataset), "from", from), "to", to), "tz", tz);
+    Query chosen = sensors.isEmpty() ? Query.of(dataset) : Query.of(dataset).ofSensors(sensors);
+    Query times = with(with(with(chosen, "from", from), "to", to), "tz", tz);
     Query values =
         with(with(with(times, "min_value", minValue), "max_value", maxValue), "where", where);
     return with(with(with(values, "bbox", bbox), "polygon", polygon), "circle", circle);

@@ -13,6 +13,7 @@ import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
 import io.gridfold.client.Reading;
 import io.gridfold.client.RegionAnswers;
+import io.gridfold.client.Sensors;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.math.BigDecimal;
@@ -371,5 +372,46 @@ class RouterIT {
               .tag("heading", heading)
               .tag("class", "car"));
     }
+  }
+
+  @Test
+  void theClientAndTheCommandsAskByCar() throws Exception {
+    declare("cars", TAGS);
+    run(
+        "import",
+        dir.resolve("eight.csv"),
+        "--dataset=cars",
+        "--tag=heading=bearing",
+        "--unknown=-1");
+    Query chosen = Query.of("cars").ofSensors("a", "p", "a,b");
+    assertEquals("5 24", countAndSum(chosen));
+    Sensors first = client.sensors(chosen.lastIn(13, 52, 14, 53).first(1, "-max"));
+    assertEquals(2, first.matched());
+    assertEquals(
+        new Sensors.Last(
+            START.plusSeconds(5),
+            52.5,
+            13.4,
+            BigDecimal.valueOf(14),
+            Map.of("heading", "10", "class", "car")),
+        first.sensors().getFirst().last());
+    assertEquals(5, client.sensors(Query.of("cars")).sensors().size());
+    assertEquals(
+        """
+        sensor,count,sum,avg,min,max,time,lat,lon,value,tag.heading,tag.class
+        p,3,0,0.0,0,0,2026-01-05T08:00:10.000Z,52.5,13.4,0,,car
+        b,1,20,20.0,20,20,2026-01-05T08:00:00.000Z,52.5,13.4,20,44,truck
+        """,
+        run(
+            "sensors",
+            "--dataset=cars",
+            "--sensor=b",
+            "--sensor=p",
+            "--order",
+            "-count",
+            "--format=csv"));
+    assertTrue(run("sensors", "--dataset=cars", "--limit=2").contains("2 of 5 sensors"));
+    assertTrue(run("query", "--dataset=cars", "--sensor=c", "--sensor=d").contains("210"));
+    assertEquals(3, run("export", "--dataset=cars", "--sensor=c", "--sensor=d").lines().count());
   }
 }

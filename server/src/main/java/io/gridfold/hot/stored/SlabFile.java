@@ -59,14 +59,17 @@ public final class SlabFile implements Mappable {
     volatile boolean usedLately;
     volatile SoftReference<@Nullable Slab> slab = new SoftReference<>(null);
 
-    /** In an old format, the cell whose sensors were read last. */
-    volatile SoftReference<@Nullable OldSensors> sensors = new SoftReference<>(null);
+    /** In an old format, the sensors of some cells that were read lately, by their low bits. */
+    volatile SoftReference<@Nullable OldSensors @Nullable []> sensors = new SoftReference<>(null);
 
     Mapped(Pages pages) {
       this.pages = pages;
       space = new Space(pages);
     }
   }
+
+  /** A city's roads are searched 64 at a time, and would each have the same cells sorted. */
+  private static final int OLD_CELLS_KEPT = 16;
 
   public final SlabOutline outline;
   final Source source;
@@ -190,10 +193,15 @@ public final class SlabFile implements Mappable {
 
   OldSensors oldSensors(Slab.Kind kind, int cell) {
     Mapped file = mapped();
-    OldSensors known = file.sensors.get();
+    @Nullable OldSensors[] recent = file.sensors.get();
+    if (recent == null) {
+      recent = new OldSensors[OLD_CELLS_KEPT];
+      file.sensors = new SoftReference<>(recent);
+    }
+    OldSensors known = recent[cell % OLD_CELLS_KEPT];
     if (known == null || known.cell() != cell) {
       known = OldSensors.read(outline, slab(kind), cell);
-      file.sensors = new SoftReference<>(known);
+      recent[cell % OLD_CELLS_KEPT] = known;
     }
     return known;
   }

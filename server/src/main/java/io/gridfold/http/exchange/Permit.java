@@ -125,6 +125,9 @@ public final class Permit {
         && !account.rights().contains(right)) {
       throw HttpError.forbidden("this needs a token with the right to " + right.word());
     }
+    if (place != null && place.namesSensors() && !account.rights().contains(Right.EXPORT)) {
+      throw HttpError.forbidden("choosing sensors needs a token with the right to export");
+    }
     if (grant.isNarrowed() && !asked.takesNarrowed()) {
       throw HttpError.forbidden("this needs a token that is not narrowed to datasets or an area");
     }

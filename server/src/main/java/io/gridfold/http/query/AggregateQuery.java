@@ -2,13 +2,11 @@ package io.gridfold.http.query;
 
 import io.gridfold.api.Service;
 import io.gridfold.http.exchange.Exchange;
-import io.gridfold.http.exchange.Permit;
 import io.gridfold.http.exchange.ServerState;
 import io.gridfold.http.text.HttpError;
 import io.gridfold.http.text.Json;
 import io.gridfold.http.text.Parameters;
 import io.gridfold.http.text.SlidingWindow;
-import io.gridfold.reading.Breakdown;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
 import io.netty.handler.codec.http.HttpMethod;
@@ -17,8 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** An {@code aggregate} request, or one tick of a watch. Immutable. */
@@ -148,12 +144,7 @@ public final class AggregateQuery {
    */
   void claim(Exchange exchange) {
     exchange.permit.claim(
-        scope,
-        extras.isEmpty()
-            ? figures()
-            : Extras.WEIGHT
-                * Permit.PARTS_A_REQUEST
-                * Math.ceilDiv(figures(), Permit.PARTS_A_REQUEST));
+        scope, extras.isEmpty() && !scope.namesSensors() ? figures() : Extras.weighed(figures()));
     scope.lease(exchange.lease);
     exchange.lease.grow(printingBytes());
   }
@@ -193,27 +184,25 @@ public final class AggregateQuery {
   CompletableFuture<Answered> ask(Service service, Exchange exchange, long waitedNanos) {
     var steps = new QuerySteps<Answered>(service, exchange, dataset, waitedNanos);
     if (extras.isEmpty()) {
-      steps.ask(
-          parts(null),
+      steps.askTotals(
+          scope,
+          parts(),
           answer -> steps.whole.complete(new Answered(answer, place -> figuresOf(answer, place))));
-    } else if (steps.admitToTally()) {
-      steps.ask(scope.around(edges), boxes -> tallyIfFew(steps, boxes));
+    } else {
+      steps.beginDear(scope, edges, around -> tallyIfFew(steps, around));
     }
     return steps.whole;
   }
 
   /**
-   * The totals of plain boxes show at once that most questions are small enough. Counting only the
-   * selected readings may cost half as much as tallying them, so it is done only if these do not.
+   * Counting the selected readings may cost half as much as tallying them, so it is seldom done.
    */
-  private void tallyIfFew(QuerySteps<Answered> steps, Service.Answer boxes) {
-    Totals inWindows = inWindows(Figures.addParts(boxes));
-    long readings = IntStream.range(0, inWindows.buckets()).mapToLong(inWindows::count).sum();
-    if (readings * scope.layers() <= Breakdown.mostRows(extras.sensors())) {
+  private void tallyIfFew(QuerySteps<Answered> steps, Totals around) {
+    if (Figures.count(inWindows(around)) * scope.layers() <= extras.mostReadings()) {
       tally(steps);
     } else {
       steps.ask(
-          parts(null),
+          parts(),
           selected -> {
             var _ = requireFew(selected);
             tally(steps);
@@ -222,16 +211,17 @@ public final class AggregateQuery {
   }
 
   private void tally(QuerySteps<Answered> steps) {
-    steps.ask(
-        parts(steps.fitting(extras.breakdown(windows))),
+    steps.askTallies(
+        parts(),
+        extras.breakdown(windows),
         answer -> new Tallying(scope, windows, extras, answer, requireFew(answer)).start(steps));
   }
 
-  private List<Buckets> parts(@Nullable Breakdown breakdown) {
+  private List<Buckets> parts() {
     List<Buckets> parts = scope.during(edges);
-    return windows.fold() == null && breakdown == null
+    return windows.fold() == null
         ? parts
-        : parts.stream().map(part -> part.with(windows.fold(), breakdown)).toList();
+        : parts.stream().map(part -> part.with(windows.fold(), null)).toList();
   }
 
   /** A bucket for each window, for one feature of the body or for the URL's one place. */
@@ -253,9 +243,7 @@ public final class AggregateQuery {
     long readings = 0;
     for (int place = 0; place < scope.places(); place++) {
       places.add(figuresOf(answer, place));
-      for (int window = 0; window < windows.count(); window++) {
-        readings += places.getLast().totals().count(window);
-      }
+      readings += Figures.count(places.getLast().totals());
     }
     extras.requireFew(readings);
     return places;

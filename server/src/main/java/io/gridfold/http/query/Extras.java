@@ -5,6 +5,7 @@ import static io.gridfold.input.text.BadInputException.quote;
 import io.gridfold.breakdown.WindowTallies;
 import io.gridfold.breakdown.WindowTallies.Distribution;
 import io.gridfold.breakdown.WindowTallies.MiddleSensor;
+import io.gridfold.http.exchange.Permit;
 import io.gridfold.http.text.HttpError;
 import io.gridfold.http.text.Parameters;
 import io.gridfold.input.text.Decimals;
@@ -28,8 +29,8 @@ record Extras(List<Integer> percentiles, boolean sensors) {
 
   private static final int MOST_SENSOR_PAIRS = 20_000_000;
 
-  /** How many times a request with any counts against its token's rate. */
-  static final int WEIGHT = 10;
+  /** How many times a request that reads every row counts against its token's rate. */
+  private static final int WEIGHT = 10;
 
   private static final int MOST_PERCENTILES = 9;
   private static final int WHOLE = 10_000;
@@ -65,6 +66,15 @@ record Extras(List<Integer> percentiles, boolean sensors) {
     return hundredths;
   }
 
+  /** What such a request claims, given its cells, or its regions times its windows. */
+  static long weighed(long figures) {
+    return WEIGHT * Permit.PARTS_A_REQUEST * Math.ceilDiv(figures, Permit.PARTS_A_REQUEST);
+  }
+
+  long mostReadings() {
+    return sensors ? Breakdown.MOST_ROWS_BY_SENSOR : Breakdown.MOST_ROWS_BY_VALUE;
+  }
+
   boolean isEmpty() {
     return percentiles.isEmpty() && !sensors;
   }
@@ -88,7 +98,7 @@ record Extras(List<Integer> percentiles, boolean sensors) {
 
   /** Throws a 413 if windows with so many readings together are too many to scan. */
   void requireFew(long readings) {
-    long most = Breakdown.mostRows(sensors);
+    long most = mostReadings();
     if (readings > most) {
       throw tooLarge(
           "%s may scan %d readings, but the windows' counts add up to %d"

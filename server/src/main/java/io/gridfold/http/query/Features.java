@@ -1,26 +1,12 @@
 package io.gridfold.http.query;
 
-import static io.gridfold.input.text.BadInputException.quote;
-
-import io.gridfold.http.client.MemoryBudget;
-import io.gridfold.http.exchange.Body;
 import io.gridfold.http.exchange.Exchange;
-import io.gridfold.http.exchange.GzipBody;
 import io.gridfold.http.exchange.KnownTags;
-import io.gridfold.http.exchange.ServerState;
 import io.gridfold.http.socket.HttpLimits;
-import io.gridfold.http.text.HttpError;
 import io.gridfold.reading.Where;
 import io.gridfold.region.Region;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +16,6 @@ import tools.jackson.core.JsonGenerator;
 final class Features {
   /** The most features times windows of one request. */
   static final int MOST_FIGURES = 100_000;
-
-  private static final List<String> TYPES = List.of("application/geo+json", "application/json");
 
   /**
    * One feature, or a bare geometry.
@@ -84,46 +68,13 @@ final class Features {
 
   /** Reads the body of a query for so many windows. Its memory stays leased. */
   static void read(Exchange exchange, int windows, KnownTags tags, Consumer<Features> next) {
-    HttpHeaders headers = exchange.request.headers();
-    String type = headers.get(HttpHeaderNames.CONTENT_TYPE, "");
-    if (!TYPES.contains(type.split(";", -1)[0].strip().toLowerCase(Locale.ROOT))) {
-      throw new HttpError(
-          HttpError.Code.UNSUPPORTED_MEDIA_TYPE,
-          "Content-Type must be " + String.join(" or ", TYPES) + ", but is " + quote(type));
-    }
-    boolean gzip = GzipBody.isAnnounced(headers);
-    exchange.readBody(
-        new Body(
-            exchange,
-            HttpLimits.BODY_BYTES,
-            (bytes, length) ->
-                exchange.compute(
-                    gzip ? GzipBody.expectedBytes(bytes, length) : length,
-                    () -> {
-                      byte[] text =
-                          gzip
-                              ? unzip(bytes, length, exchange.lease)
-                              : length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
-                      exchange.lease.resize(
-                          bytes.length + (gzip || length < bytes.length ? text.length : 0L));
-                      var reader = new GeoJsonRegions(windows, tags, exchange.lease);
-                      return new Features(text, reader.read(text), reader.wheres, tags);
-                    },
-                    next)));
-  }
-
-  private static byte[] unzip(byte[] bytes, int length, MemoryBudget.Lease lease) {
-    var text = new ByteArrayOutputStream();
-    try (InputStream in = new GzipBody(bytes, length)) {
-      for (byte[] more = in.readNBytes(ServerState.INLINE_BYTES);
-          more.length > 0;
-          more = in.readNBytes(ServerState.INLINE_BYTES)) {
-        lease.grow(3L * more.length);
-        text.writeBytes(more);
-      }
-      return text.toByteArray();
-    } catch (IOException e) {
-      throw GzipBody.refusal(e);
-    }
+    QueryBody.read(
+        exchange,
+        HttpLimits.BODY_BYTES,
+        text -> {
+          var reader = new GeoJsonRegions(windows, tags, exchange.lease);
+          return new Features(text, reader.read(text), reader.wheres, tags);
+        },
+        next);
   }
 }

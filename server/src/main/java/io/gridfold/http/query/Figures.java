@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.util.List;
+import java.util.stream.IntStream;
 import tools.jackson.core.JsonGenerator;
 
 /** Prints the figures of an answer. Any thread may call. */
@@ -33,6 +34,11 @@ final class Figures {
     var whole = new Totals(answer.totals().getFirst().buckets());
     answer.totals().forEach(part -> whole.addPacked(part.pack()));
     return whole;
+  }
+
+  /** The count of all the buckets together. */
+  static long count(Totals totals) {
+    return IntStream.range(0, totals.buckets()).mapToLong(totals::count).sum();
   }
 
   /** Writes count, sum, avg, min and max. */

@@ -20,7 +20,8 @@ import tools.jackson.core.util.ByteArrayBuilder;
 public record GridQuery(
     String dataset, Scope scope, TimeRange range, int columns, int rows, AggregateFormat format) {
   public static final List<String> PARAMETERS =
-      Scope.withValues(List.of("bbox", "from", "to", "tz", "cols", "rows", "format", "where"));
+      Scope.withValues(
+          List.of("bbox", "from", "to", "tz", "cols", "rows", "format", "where", "sensor"));
 
   private static final int CELL_LIMIT = 65_536;
   private static final int DEFAULT_SIDE = 64;
@@ -57,14 +58,13 @@ public record GridQuery(
   }
 
   public void serve(Exchange exchange, Service service) {
-    exchange.permit.claim(scope, (long) columns * rows);
-    exchange.lease.resize((long) columns * rows * TOTALS_BYTES_A_CELL);
+    long cells = (long) columns * rows;
+    exchange.permit.claim(scope, scope.namesSensors() ? Extras.weighed(cells) : cells);
+    exchange.lease.resize(cells * TOTALS_BYTES_A_CELL);
+    var steps = new QuerySteps<Service.Answer>(service, exchange, dataset, exchange.waitedNanos());
+    steps.askTotals(scope, scope.divide(columns, rows, range.edges()), steps.whole::complete);
     exchange.await(
-        service.aggregate(
-            dataset,
-            scope.divide(columns, rows, range.edges()),
-            exchange.client.tokenName(),
-            exchange.waitedNanos()),
+        steps.whole,
         answer -> {
           exchange.permit.searched(answer);
           scope.tags().requireUnchanged();

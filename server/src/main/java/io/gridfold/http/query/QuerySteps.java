@@ -26,6 +26,14 @@ final class QuerySteps<T> {
   /** Adding up a window's tallies takes so many times their size, at most. */
   private static final int COPIES = 4;
 
+  /** How many readings the place and time of chosen sensors may hold. */
+  private static final long MOST_ROWS_AROUND_SENSORS = 1_000_000_000;
+
+  /** With more rows than this, one tile's search is worth dividing among some cores. */
+  private static final long MANY_ROWS = 2_000_000;
+
+  private static final int STRIPS = 4;
+
   private static final long TURN_NANOS = 5 * Tuning.MILLIS;
 
   final CompletableFuture<T> whole = new CompletableFuture<>();
@@ -35,9 +43,10 @@ final class QuerySteps<T> {
   private final String dataset;
   private final long arrivedAtNanos;
 
-  /** Null unless it tallies rows. */
+  /** Null unless it reads every row. */
   private @Nullable LargeReads line;
 
+  private boolean hasManyRows;
   private boolean isAddingUp;
 
   QuerySteps(Service service, Exchange exchange, String dataset, long waitedNanos) {
@@ -47,21 +56,58 @@ final class QuerySteps<T> {
     arrivedAtNanos = System.nanoTime() - waitedNanos;
   }
 
+  /** Asks for totals. Those of chosen sensors come from rows, and so are bounded as tallies are. */
+  void askTotals(Scope scope, List<Buckets> parts, Consumer<Service.Answer> next) {
+    if (scope.namesSensors()) {
+      beginDear(scope, parts.getFirst().timeEdgesMillis(), _ -> ask(parts, next));
+    } else {
+      ask(parts, next);
+    }
+  }
+
   /**
-   * Takes a place among the requests that tally, or ends the whole with a 429. It keeps that place
-   * through all its steps, so a flood of them is refused before any work, and not between steps.
+   * Takes a place among the requests that read every row, or ends the whole with a 429. It keeps
+   * that place through all its steps, so a flood of them is refused before any work, and not
+   * between steps. It then counts each span's readings in plain boxes around the scope's places,
+   * which shows at once that most questions are small enough.
    */
-  boolean admitToTally() {
+  void beginDear(Scope scope, long[] timeEdgesMillis, Consumer<Totals> next) {
+    List<Buckets> around = scope.around(timeEdgesMillis);
     LargeReads tallying = exchange.tallying();
     if (!tallying.admit()) {
       whole.completeExceptionally(
           HttpError.overloaded(
               "queries of sensors and percentiles are arriving faster than this node can answer them"));
-      return false;
+      return;
     }
     line = tallying;
     var _ = whole.whenComplete((_, failure) -> tallying.release(failure == null));
-    return true;
+    ask(
+        around,
+        boxes -> {
+          Totals spans = Figures.addParts(boxes);
+          long rows = Figures.count(spans);
+          if (scope.namesSensors() && rows > MOST_ROWS_AROUND_SENSORS) {
+            throw Extras.tooLarge(
+                "sensors may be chosen among %d readings, but this place and time have %d"
+                    .formatted(MOST_ROWS_AROUND_SENSORS, rows));
+          }
+          hasManyRows = rows > MANY_ROWS && scope.features() == null && !scope.namesSensors();
+          next.accept(spans);
+        });
+  }
+
+  /**
+   * Asks for tallies that this node has the memory to add up. It may divide the URL's one place.
+   */
+  void askTallies(List<Buckets> parts, Breakdown wanted, Consumer<Service.Answer> next) {
+    Breakdown fitting = wanted.within(exchange.lease.mostBytes() / (1 + COPIES) / Long.BYTES);
+    ask(
+        parts.stream()
+            .map(part -> part.with(part.fold(), fitting))
+            .flatMap(part -> part.strips(hasManyRows ? STRIPS : 1).stream())
+            .toList(),
+        next);
   }
 
   void ask(List<Buckets> parts, Consumer<Service.Answer> next) {
@@ -86,9 +132,8 @@ final class QuerySteps<T> {
         });
   }
 
-  /** A breakdown whose tallies this node has the memory to add up. */
-  Breakdown fitting(Breakdown wanted) {
-    return wanted.within(exchange.lease.mostBytes() / (1 + COPIES) / Long.BYTES);
+  static Service.Answer withoutTallies(Service.Answer answer) {
+    return new Service.Answer(answer.cut(), answer.totals(), answer.pieces(), answer.nodes());
   }
 
   /** The heap for an answer's tallies while they are added up, all at once or part by part. */

@@ -15,6 +15,7 @@ import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.Decimals;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.region.Region;
 import java.util.List;
 import java.util.function.Function;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Which readings a query is about, whatever their time.
  *
  * @param area the {@code bbox}, or a box around the URL's region
- * @param selection the range of values, the tags, and that region
+ * @param selection the range of values, the tags, the sensors, and that region
  * @param where the URL's
  * @param features the regions of a body, which stand in for the area
  */
@@ -46,7 +47,7 @@ public record Scope(
   /** The parameters of an endpoint that takes a box, and so any other place in its URL. */
   public static List<String> withRegions(List<String> own) {
     return withValues(
-        Stream.concat(own.stream(), Stream.of("polygon", "circle", "where")).toList());
+        Stream.concat(own.stream(), Stream.of("polygon", "circle", "where", "sensor")).toList());
   }
 
   /** Those that are left when the places are in the body. */
@@ -59,8 +60,13 @@ public record Scope(
     String where = parameters.get("where");
     String polygon = parameters.get("polygon");
     String circle = parameters.get("circle");
-    Selection values =
-        where == null ? values(parameters) : values(parameters).tagged(tags.where(where));
+    Selection values = values(parameters);
+    if (where != null) {
+      values = values.tagged(tags.where(where));
+    }
+    if (SensorChoice.of(parameters.sensors()) instanceof SensorSet chosen) {
+      values = values.ofSensors(chosen);
+    }
     if (polygon == null && circle == null) {
       return new Scope(Area.parse(parameters.get("bbox")), values, null, tags, where);
     }
@@ -112,6 +118,15 @@ public record Scope(
 
   Scope of(Features body) {
     return new Scope(area, selection, body, tags, where);
+  }
+
+  Scope of(SensorSet chosen) {
+    return new Scope(area, selection.ofSensors(chosen), features, tags, where);
+  }
+
+  @Override
+  public boolean namesSensors() {
+    return selection.sensors() != null;
   }
 
   /** The same question, by other tags. */

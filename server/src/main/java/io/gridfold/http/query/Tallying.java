@@ -71,11 +71,9 @@ final class Tallying {
     if (!left.isEmpty()) {
       addWindow();
     }
-    return left.isEmpty() ? new AggregateQuery.Answered(withoutTallies(), places::get) : null;
-  }
-
-  private Service.Answer withoutTallies() {
-    return new Service.Answer(answer.cut(), answer.totals(), answer.pieces(), answer.nodes());
+    return left.isEmpty()
+        ? new AggregateQuery.Answered(QuerySteps.withoutTallies(answer), places::get)
+        : null;
   }
 
   private void addWindow() {

@@ -34,24 +34,30 @@ public record Area(long westE7, int southE7, long eastE7, int northE7, boolean c
   public static final Area EVERYWHERE = new Area(-HALF_TURN, -POLE, HALF_TURN, POLE, false);
 
   public static Area parse(@Nullable String bbox) {
+    return parse("bbox", bbox);
+  }
+
+  /** The same for a parameter of another name. */
+  public static Area parse(String name, @Nullable String bbox) {
     if (bbox == null) {
       return EVERYWHERE;
     }
     String[] edges = bbox.split(",", -1);
     if (edges.length != 4) {
       throw HttpError.badRequest(
-          "bbox must be four numbers, " + ORDER + ", but got " + quote(bbox));
+          name + " must be four numbers, " + ORDER + ", but got " + quote(bbox));
     }
-    long west = degrees(edges[0]);
-    int south = latitude(edges[1]);
-    long east = degrees(edges[2]);
-    int north = latitude(edges[3]);
+    long west = degrees(name, edges[0]);
+    int south = latitude(name, edges[1]);
+    long east = degrees(name, edges[2]);
+    int north = latitude(name, edges[3]);
     if (south > north) {
-      throw HttpError.badRequest("bbox has its south above its north; the order is " + ORDER);
+      throw HttpError.badRequest(name + " has its south above its north; the order is " + ORDER);
     }
     if (west > east && west - east < SWAPPED_BELOW_E7) {
       throw HttpError.badRequest(
-          "bbox has its west just east of its east; swap them, or add 360 to east if the rest of"
+          name
+              + " has its west just east of its east; swap them, or add 360 to east if the rest of"
               + " the world is meant. The order is "
               + ORDER);
     }
@@ -77,11 +83,12 @@ public record Area(long westE7, int southE7, long eastE7, int northE7, boolean c
     return lonE7 - Extent.turns(lonE7) * TURN;
   }
 
-  private static int latitude(String text) {
-    long latE7 = degrees(text);
+  private static int latitude(String name, String text) {
+    long latE7 = degrees(name, text);
     if (Math.abs(latE7) > POLE) {
       throw HttpError.badRequest(
-          "bbox has the latitude "
+          name
+              + " has the latitude "
               + quote(text)
               + ", which is past 90; the order is longitude first: "
               + ORDER);
@@ -89,11 +96,11 @@ public record Area(long westE7, int southE7, long eastE7, int northE7, boolean c
     return (int) latE7;
   }
 
-  private static long degrees(String text) {
+  private static long degrees(String name, String text) {
     try {
       return Decimals.parse(text, Decimals.DEGREE_SCALE);
     } catch (BadInputException e) {
-      throw HttpError.badRequest("bbox: " + e.getMessage());
+      throw HttpError.badRequest(name + ": " + e.getMessage());
     }
   }
 

@@ -17,8 +17,12 @@ import org.jspecify.annotations.Nullable;
  * What a request's URL says.
  *
  * @param name the dataset, node or file in the path, or empty
+ * @param sensors every value of {@code sensor=}, which alone may be repeated
  */
-public record Parameters(String name, Map<String, String> values) {
+public record Parameters(String name, Map<String, String> values, List<String> sensors) {
+  public Parameters(String name, Map<String, String> values) {
+    this(name, values, List.of());
+  }
 
   /** Reads a request's target as Netty gives it, each byte as a character. */
   public static QueryStringDecoder decoder(String rawTarget) {
@@ -44,15 +48,30 @@ public record Parameters(String name, Map<String, String> values) {
                       + "; this path takes "
                       + (known.isEmpty() ? "none" : String.join(", ", known)));
             }
-            if (given.size() > 1) {
-              throw HttpError.badRequest("the parameter " + key + " is given more than once");
+            if (given.size() > 1 && !key.equals("sensor")) {
+              throw repeated(key);
             }
             values.put(key, given.getFirst());
           });
-      return new Parameters(QueryStringDecoder.decodeComponent(rawName), values);
+      return new Parameters(
+          QueryStringDecoder.decodeComponent(rawName),
+          values,
+          uri.parameters().getOrDefault("sensor", List.of()));
     } catch (IllegalArgumentException e) {
       throw HttpError.badRequest("the URL has a broken % escape; a plain % is written %25");
     }
+  }
+
+  private static HttpError repeated(String key) {
+    return HttpError.badRequest("the parameter " + key + " is given more than once");
+  }
+
+  /** Those of a write, whose {@code sensor} names one column. */
+  public Map<String, String> inputOptions() {
+    if (sensors.size() > 1) {
+      throw repeated("sensor");
+    }
+    return values;
   }
 
   public String dataset() {

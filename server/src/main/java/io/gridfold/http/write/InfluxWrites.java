@@ -59,7 +59,7 @@ public final class InfluxWrites {
   public static WriteRequest request(
       Exchange exchange, Service service, Parameters parameters, String datasetParameter) {
     List<String> datasets = WriteRequest.datasetsIn(dataset(parameters, datasetParameter));
-    var options = new HashMap<>(parameters.values());
+    var options = new HashMap<>(parameters.inputOptions());
     options.keySet().removeIf(name -> !READ.contains(InputOptions.listedAs(name)));
     options.remove("precision", "");
     // These clients never mend a refused batch, so one bad line must not cost the others.

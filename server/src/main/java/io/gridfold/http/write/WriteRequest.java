@@ -35,7 +35,7 @@ public record WriteRequest(InputFormat format, InputOptions options, Receipt rec
             || !Quantity.in(type).equals(Quantity.UNNAMED);
     var options =
         KnownOptions.of(
-            parameters.values(), KnownTags.ofWrite(exchange, service, datasets, ofLines));
+            parameters.inputOptions(), KnownTags.ofWrite(exchange, service, datasets, ofLines));
     return new WriteRequest(
         format(type),
         options,

@@ -79,6 +79,10 @@ class ScopeTest {
           new Call("GET /v1/datasets/{name}/aggregate", "bbox=LON,52,14,53", ""),
           new Call("GET /v1/datasets/{name}/aggregate", "polygon=" + RING, ""),
           new Call("POST /v1/datasets/{name}/aggregate", "", FEATURES),
+          new Call("GET /v1/datasets/{name}/sensors", "bbox=LON,52,14,53", ""),
+          new Call("GET /v1/datasets/{name}/sensors", "polygon=" + RING, ""),
+          new Call(
+              "POST /v1/datasets/{name}/sensors", "bbox=LON,52,14,53", "{\"sensors\":[\"a\"]}"),
           new Call("GET /v1/datasets/{name}/grid", "bbox=LON,52,14,53", ""),
           new Call("GET /v1/datasets/{name}/pieces", "level=0&pieces=10078125_11132812,PIECE", ""),
           new Call("GET /v1/datasets/{name}/watch", "step=1h&bbox=LON,52,14,53", ""),

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.admission.LargeReads;
+import io.gridfold.api.Service;
 import io.gridfold.env.Meters;
 import io.gridfold.env.Tuning;
 import io.gridfold.http.MemoryService;
@@ -19,10 +20,12 @@ import io.gridfold.http.text.HttpError;
 import io.gridfold.http.text.Parameters;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
+import io.gridfold.reading.Totals;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -182,5 +185,29 @@ class TallyingTest {
       line.release(false);
     }
     assertEquals(0, line.waitNanos());
+  }
+
+  @Test
+  void sensorsAreNotChosenAmongOverABillionReadings() {
+    var crowded =
+        (Service)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Service.class},
+                (_, method, arguments) -> {
+                  if (!method.getName().equals("aggregate")) {
+                    return method.invoke(service, arguments);
+                  }
+                  var totals = new Totals(1);
+                  totals.add(0, 1_000_000_001, 0, 0, 0, 0);
+                  return CompletableFuture.completedFuture(
+                      new Service.Answer(1, List.of(totals), List.of(), 1));
+                });
+    String target = "/v1/datasets/speed/aggregate?sensor=a";
+    Exchange exchange = exchange(target);
+    var parameters = Parameters.of("speed", Parameters.decoder(target), AggregateQuery.PARAMETERS);
+    var asked = AggregateQuery.parse(exchange, crowded, parameters).ask(crowded, exchange, 0);
+    assertEquals(413, HttpError.of(asked.exceptionNow()).code.status);
+    assertTrue(asked.exceptionNow().getMessage().contains("1000000001"));
   }
 }

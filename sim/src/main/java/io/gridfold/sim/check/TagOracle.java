@@ -3,15 +3,20 @@ package io.gridfold.sim.check;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the tags of a dataset that only grows, once a run is over. Each reading must end with the
@@ -21,6 +26,9 @@ import java.util.stream.Collectors;
 public final class TagOracle {
   /** Stands for null among a row's tags, and so comes last. */
   public static final int NONE = Integer.MAX_VALUE;
+
+  private static final Comparator<String> BY_BYTES =
+      Comparator.comparing(id -> id.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
 
   /** A reading's degrees, and its places in two lists, in declared order. */
   public record Labels(int heading, int kind, int fuel) {
@@ -61,18 +69,42 @@ public final class TagOracle {
     }
   }
 
+  /** One sensor's totals, and its last reading with that one's tags. */
+  public record SensorRow(
+      long count, BigInteger sumE6, long minE6, long maxE6, Reading last, Labels labels) {
+    private static final Comparator<Reading> ORDER =
+        Comparator.comparingLong(Reading::timeMillis)
+            .thenComparingInt(Reading::latE7)
+            .thenComparingInt(Reading::lonE7)
+            .thenComparingLong(Reading::valueE6);
+
+    static SensorRow of(List<Reading> own, Map<Reading, Labels> stored) {
+      var values = own.stream().mapToLong(Reading::valueE6).summaryStatistics();
+      Reading last = Collections.max(own, ORDER);
+      return new SensorRow(
+          own.size(),
+          Figures.sum(own),
+          values.getMin(),
+          values.getMax(),
+          last,
+          Objects.requireNonNull(stored.get(last)));
+    }
+  }
+
   /**
    * An answer.
    *
    * @param batches those that its cut holds
    * @param window the one that a reading belongs in, or -1
    * @param figures of the windows that are not empty
+   * @param sensors the rows of the one window in order of id, or null if there are several
    */
   public record Seen(
       String source,
       BitSet batches,
       ToIntBiFunction<Reading, Labels> window,
-      Map<Integer, Figures> figures) {}
+      Map<Integer, Figures> figures,
+      @Nullable List<SensorRow> sensors) {}
 
   private record Sent(Attempt attempt, Labels labels) {
     boolean beats(Sent other) {
@@ -134,6 +166,19 @@ public final class TagOracle {
     if (!scanned.equals(answer.figures)) {
       throw Invariant.P3_EXACT.broken(
           answer.source + " gave " + answer.figures + " but a scan gives " + scanned);
+    }
+    List<SensorRow> rows =
+        windows.getOrDefault(0, List.of()).stream()
+            .collect(
+                Collectors.groupingBy(
+                    Reading::sensor, () -> new TreeMap<>(BY_BYTES), Collectors.toList()))
+            .values()
+            .stream()
+            .map(own -> SensorRow.of(own, stored))
+            .toList();
+    if (answer.sensors != null && !rows.equals(answer.sensors)) {
+      throw Invariant.P3_EXACT.broken(
+          answer.source + " gave " + answer.sensors + " but a scan gives " + rows);
     }
   }
 }

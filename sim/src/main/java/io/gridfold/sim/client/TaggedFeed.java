@@ -8,6 +8,7 @@ import io.gridfold.api.Service;
 import io.gridfold.api.Service.Answer;
 import io.gridfold.api.Service.Written;
 import io.gridfold.breakdown.PlaceTallies;
+import io.gridfold.breakdown.SensorRows;
 import io.gridfold.breakdown.TileTallies;
 import io.gridfold.breakdown.WindowTallies;
 import io.gridfold.input.text.WhereText;
@@ -17,6 +18,7 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Fold;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Totals;
 import io.gridfold.sim.check.Attempt;
@@ -28,6 +30,7 @@ import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.check.TagOracle;
 import io.gridfold.sim.check.TagOracle.Figures;
 import io.gridfold.sim.check.TagOracle.Labels;
+import io.gridfold.sim.check.TagOracle.SensorRow;
 import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.World;
@@ -36,12 +39,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * Writes readings with tags, sends them again with others, declares more tags meanwhile, and asks
- * for filtered sensors, percentiles and folds. The world owns it.
+ * for filtered sensors, percentiles, folds and last readings, now and then of chosen sensors. The
+ * world owns it.
  */
 public final class TaggedFeed {
   private static final Tags FIRST = Tags.parse("heading,kind:k0");
@@ -168,16 +174,21 @@ public final class TaggedFeed {
                 new long[0],
                 new int[] {(int) (-world.nowMillis() % SLOT_MILLIS) + 1_000})
             : null;
+    Set<String> chosen = start % 3 == 0 ? someSensors(length) : null;
     long[] times = {0, world.nowMillis() + 2 * SLOT_MILLIS};
     Buckets totals =
         Buckets.of(Box.ALL.during(times[0], times[1]))
-            .selecting(Selection.ALL.tagged(WhereText.read(where, LATER)))
+            .selecting(
+                Selection.ALL
+                    .tagged(WhereText.read(where, LATER))
+                    .ofSensors(chosen == null ? null : SensorSet.of(chosen)))
             .with(fold, null);
     int witnessed = dataset.batchCount() + 200;
     var parts =
         List.of(
             totals,
             totals.with(fold, new Breakdown(true, true, times, Breakdown.MOST_WORDS)),
+            totals.with(null, fold == null ? Breakdown.ofLasts(times) : null),
             Markers.witness(witnessed));
     Request request = request("aggregate", rig.anyNode(), Outcome.IGNORE);
     request.send(
@@ -193,7 +204,8 @@ public final class TaggedFeed {
                   request.name + " where " + where,
                   batches,
                   (reading, labels) -> {
-                    if (labels.heading() == NONE
+                    if ((chosen != null && !chosen.contains(reading.sensor()))
+                        || labels.heading() == NONE
                         || Math.floorMod(labels.heading() - start, 360) >= length
                         || labels.kind() == 1 - kind) {
                       return -1;
@@ -205,9 +217,46 @@ public final class TaggedFeed {
                                 reading.timeMillis() + fold.offsetsMillis()[0], SLOT_MILLIS),
                             SLOTS);
                   },
-                  figures(answer)));
+                  figures(answer),
+                  fold == null ? sensorRows(answer) : null));
         },
         () -> request.seeMissing(dataset));
+  }
+
+  /** Those of every so many-th reading, and one that has none. */
+  private Set<String> someSensors(int apart) {
+    var ids = new TreeSet<>(Set.of("nobody"));
+    List<Reading> readings = dataset.readings();
+    for (int at = apart % 7; at < readings.size(); at += apart) {
+      ids.add(readings.get(at).sensor());
+    }
+    return ids;
+  }
+
+  private static List<SensorRow> sensorRows(Answer answer) {
+    var all = new SensorRows(answer.tallies().get(2).stream().map(TileTallies::new).toList());
+    return all
+        .first(all.lastIn(List.of(Box.ALL)), SensorRows.Order.SENSOR, false, Integer.MAX_VALUE)
+        .stream()
+        .map(row ->
+            new SensorRow(
+                row.totals().count(0),
+                row.totals().sumE6(0),
+                row.totals().minE6(0),
+                row.totals().maxE6(0),
+                new Reading(
+                    row.sensor(), row.timeMillis(), row.latE7(), row.lonE7(), row.valueE6()),
+                labelsOf(row.tags())))
+        .toList();
+  }
+
+  private static Labels labelsOf(int code) {
+    int[] own =
+        IntStream.range(0, 3)
+            .map(tag -> LATER.choice(code, tag))
+            .map(choice -> choice == 0 ? NONE : choice - 1)
+            .toArray();
+    return new Labels(own[0], own[1], own[2]);
   }
 
   private static Map<Integer, Figures> figures(Answer answer) {
@@ -266,13 +315,7 @@ public final class TaggedFeed {
           }
           Rows rows = page.get().rows();
           for (int row = 0; row < rows.size(); row++) {
-            int code = rows.tag(row);
-            int[] own =
-                IntStream.range(0, 3)
-                    .map(tag -> LATER.choice(code, tag))
-                    .map(choice -> choice == 0 ? NONE : choice - 1)
-                    .toArray();
-            stored.put(ExportSeen.readingOf(rows, row), new Labels(own[0], own[1], own[2]));
+            stored.put(ExportSeen.readingOf(rows, row), labelsOf(rows.tag(row)));
           }
           read(node, export, stored, outcome);
         },
