@@ -13,7 +13,11 @@ import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;
+import io.gridfold.tile.TileMessage;
 import io.gridfold.tile.TileMessage.Read;
+import io.gridfold.tile.TileMessage.Result;
+import io.gridfold.tile.TileMessage.Results;
+import io.gridfold.tile.TileMessage.Share;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +43,40 @@ class KeeperTest {
     asked(nodes.stream().filter(node -> !keepers.contains(node.host())).toList(), 0);
     scene.world.network().heal();
     scene.finish();
+  }
+
+  @Test
+  void aKeeperKeepsItsReadsWhileItIsBehindForAMomentButNoLonger() {
+    scene = new Scene(1, Scene.oneTile(), 3);
+    scene.feed(scene.nodes().getFirst(), 8 * SECONDS);
+    Set<Host> keeper = asked(scene.nodes(), 0);
+    Member gateway =
+        scene.nodes().stream().filter(node -> !keeper.contains(node.host())).toList().getFirst();
+
+    assertEquals(keeper, askedWhileBehind(gateway, 25 * MILLIS));
+    assertEquals(keeper, askedWhileBehind(gateway, 0));
+    assertTrue(askedWhileBehind(gateway, 150 * MILLIS).size() > 1);
+    scene.finish();
+  }
+
+  /** The nodes that get one query's small reads, if every reply says "behind" for so long. */
+  private Set<Host> askedWhileBehind(Member gateway, long nanos) {
+    var hosts = new HashSet<Host>();
+    long untilNanos = scene.world.nowNanos() + nanos;
+    var behind = List.of(Result.of(new Share(0, 0, Box.ALL, 0), TileMessage.Outcome.BEHIND));
+    scene
+        .world
+        .network()
+        .setWrapper((to, message) -> {
+          if (message instanceof Read read && !read.large()) {
+            hosts.add(to);
+          }
+          return message instanceof Results done && scene.world.nowNanos() < untilNanos
+              ? new Results(done.read(), behind, 0, done.coldRanks())
+              : message;
+        });
+    ask(scene.dataset, gateway, 0);
+    return hosts;
   }
 
   @Test
@@ -136,17 +174,21 @@ class KeeperTest {
       }
       return false;
     });
-    var window = List.of(Buckets.of(Box.ALL.during(fromMillis, Box.FOREVER)));
     for (Member gateway : gateways) {
       scene.world.runFor(100 * MILLIS);
-      scene.rig.insist(
-          "a query",
-          outcome ->
-              scene
-                  .rig
-                  .client()
-                  .aggregate(gateway, dataset, window, Scrutiny.SCAN, _ -> {}, outcome));
+      ask(dataset, gateway, fromMillis);
     }
     return hosts;
+  }
+
+  private void ask(Dataset dataset, Member gateway, long fromMillis) {
+    var window = List.of(Buckets.of(Box.ALL.during(fromMillis, Box.FOREVER)));
+    scene.rig.insist(
+        "a query",
+        outcome ->
+            scene
+                .rig
+                .client()
+                .aggregate(gateway, dataset, window, Scrutiny.SCAN, _ -> {}, outcome));
   }
 }
