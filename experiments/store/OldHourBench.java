@@ -2,6 +2,10 @@ package io.gridfold.store;
 
 import static io.gridfold.store.StoreBench.*;
 
+import io.gridfold.bench.workload.Focus;
+import io.gridfold.bench.workload.Query;
+import io.gridfold.reading.Selection;
+import java.util.Arrays;
 import io.gridfold.bench.workload.QueryMix;
 import io.gridfold.reading.*;
 import io.gridfold.runtime.FileDisk;
@@ -29,14 +33,19 @@ public final class OldHourBench {
     var mix = new QueryMix(WORLD, WORKLOAD.queries().withoutSavedBoxes(), ORIGIN);
     for (long window : new long[] {600_000, 7_200_000, 600_000, 7_200_000}) {
       var random = new Random(window + DIGEST.sum());
+      long[] bySize = new long[Query.Size.values().length];
       long start = THREAD.getCurrentThreadCpuTime();
       for (int i = 0; i < 30_000; i++) {
         long until = ORIGIN + (window > 3_600_000 ? 3_600_000 : random.nextLong(window, 3_500_000));
         var totals = new Totals(1);
-        store.current().aggregate(Box.ALL, Buckets.of(buckets(mix.next(ORIGIN, random), ORIGIN).bounds().during(until - window, until)), totals);
+        Query query = mix.next(ORIGIN, random);
+        Selection some = Selection.ALL.tagged(RegionBench.where(WORLD.hasTags() ? Focus.DIRECTIONS.of(query).direction() : null));
+        long begun = THREAD.getCurrentThreadCpuTime();
+        store.current().aggregate(Box.ALL, Buckets.of(buckets(query, ORIGIN).bounds().during(until - window, until)).selecting(some), totals);
+        bySize[query.size().ordinal()] += THREAD.getCurrentThreadCpuTime() - begun;
         DIGEST.add(totals.count(0));
       }
-      System.out.printf("%d minutes: %.1f us a query, digest %x%n", window / 60_000, (THREAD.getCurrentThreadCpuTime() - start) / 30e6, DIGEST.sum());
+      System.out.printf("%d minutes: %.1f us a query, digest %x; ms for each size %s%n", window / 60_000, (THREAD.getCurrentThreadCpuTime() - start) / 30e6, DIGEST.sum(), Arrays.toString(Arrays.stream(bySize).map(nanos -> nanos / 1_000_000).toArray()));
     }
   }
 }

@@ -74,7 +74,7 @@ public final class RegionBench {
       switch (load) {
         case "boxes" -> mix(load, mix, query -> query);
         case "districts" -> many(load, Atlas.districts(WORLD), 13, 1_000);
-        case "roads" -> many(load, Atlas.roads(WORLD, 50_000), Integer.getInteger("group", Selection.MAX_REGIONS), 5_000);
+        case "roads" -> many(load, Atlas.roads(WORLD, 50_000), Integer.getInteger("group", Selection.MAX_REGIONS), 60_000);
         case "grids" -> maps(load, random -> List.of(grid(mix.next(ORIGIN + at, random), 4 << random.nextInt(5))));
         case "pieces" -> maps(load, random -> pieces(random, WINDOW));
         case "panes" -> maps(load, random -> pieces(random, WINDOW / 10));
@@ -194,17 +194,19 @@ public final class RegionBench {
 
   static void many(String name, List<Outline> outlines, int groupSize, long periodMillis) {
     System.out.printf("%-10s ms of CPU, each time:", name);
-    for (int round = 0; round < 5; round++) {
+    for (int round = 0; round < 8; round++) {
       long nanos = 0;
       var order = Comparator.<Region>comparingInt(region -> HilbertCode.encode(15, region.bounds().middleLon() >> 17, region.bounds().middleLat() >> 17));
       var wheres = new IdentityHashMap<Region, Where>();
       outlines.forEach(outline -> wheres.put(region(outline), where(WORLD.hasTags() ? outline.direction() : null)));
       for (List<Region> group : wheres.keySet().stream().sorted(order.thenComparing(region -> region.digest().low())).gather(Gatherers.windowFixed(groupSize)).toList()) {
         Selection selection = Selection.ALL.in(group, group.stream().map(wheres::get).toList());
-        nanos += timed(selection.bounds(), 1, selection);
+        nanos += round < 3 ? ask(selection.bounds(), 1, selection) : timed(selection.bounds(), 1, selection);
       }
       System.out.printf(" %d", nanos / 1_000_000);
-      feed(periodMillis);
+      for (long fed = 0; fed < periodMillis; fed += 100) {
+        feed(100);
+      }
     }
     System.out.println();
   }

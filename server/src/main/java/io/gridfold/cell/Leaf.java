@@ -5,6 +5,7 @@ import io.gridfold.cell.codec.Image;
 import io.gridfold.cell.codec.Planes;
 import io.gridfold.cell.codec.Prefetch;
 import io.gridfold.kernel.Kernels;
+import io.gridfold.kernel.TagSet;
 import io.gridfold.region.Points;
 import io.gridfold.walk.Column;
 import io.gridfold.walk.Marks;
@@ -34,6 +35,8 @@ final class Leaf {
   private final long[] bases = new long[COLUMNS];
   private final int[] bits = new int[COLUMNS];
   private final int[] offsets = new int[COLUMNS + 1];
+  private final long[] lower = Marks.create();
+  private final long[] notHigher = Marks.create();
   private Image image = Image.NONE;
   private int rows;
   private int strips;
@@ -151,11 +154,28 @@ final class Leaf {
     }
   }
 
-  /** The same for the lowest so many bits of the tags. */
-  void markTagsBelow(int lowBits, int limit, long[] mask) {
+  /** Unmarks the rows whose tags are not in a set. Planes are quickest to compare with limits. */
+  void keepTagged(TagSet passing, long[] mask) {
+    keepTagged(TagSet.LOW_BITS, 0, passing.lowEdges, mask);
+    keepTagged(Character.SIZE, TagSet.LOW_BITS, passing.highEdges, mask);
+  }
+
+  /** The rows from each even edge up to the next one fail. The edges count from a bit on. */
+  private void keepTagged(int lowBits, int shift, int[] edges, long[] mask) {
+    for (int at = 0; at < edges.length; at += 2) {
+      markTagsBelow(lowBits, edges[at] << shift, lower);
+      markTagsBelow(
+          lowBits, at + 1 < edges.length ? edges[at + 1] << shift : 1 << lowBits, notHigher);
+      for (int strip = 0; strip < strips; strip++) {
+        mask[strip] &= lower[strip] | ~notHigher[strip];
+      }
+    }
+  }
+
+  private void markTagsBelow(int lowBits, int limit, long[] mask) {
     int held = Math.min(lowBits, bits[TAG]);
-    if (limit >= 1 << held) {
-      Marks.setFirst(rows, rows, mask);
+    if (limit == 0 || limit >= 1 << held) {
+      Marks.setFirst(limit == 0 ? 0 : rows, rows, mask);
     } else {
       Kernels.planes().markBelow(planes(TAG), strips, held, limit, mask);
     }

@@ -83,6 +83,7 @@ final class MadeUpInput {
     form.markBelow(column, rows, 1, someLongs);
     form.unpack(column, rows, 1, someInts);
     form.unpack(Packed.column(outside.address(), few), rows, shorts);
+    form.keepTagged(shorts, 4 * rows, tagSets[0], someLongs);
     form.addMarked(shorts, 7 + tests, 0, few, marks, moreLongs);
     moreLongs[0] += form.sum(column, 0, rows * (few - 1)) + form.sumMarked(column, rows, marks, 0);
     moreLongs[0] += form.reaching(ints, 0, 16 * few, 0, 0) + form.within(ints, 0, 16 * few, 0, 9);

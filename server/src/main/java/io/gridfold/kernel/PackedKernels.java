@@ -84,12 +84,7 @@ public interface PackedKernels {
    * Marks those of the first rows that are below a limit, and unmarks the rest of their words. The
    * limit is a number that the column can hold.
    */
-  default void markBelow(long column, int rows, long limit, long[] marks) {
-    markBelow(column, Packed.widthOf(column), rows, limit, marks);
-  }
-
-  /** The same for the lowest so many bits of each number, which has no fewer. */
-  void markBelow(long column, int bits, int rows, long limit, long[] marks);
+  void markBelow(long column, int rows, long limit, long[] marks);
 
   /**
    * Gives the first rows of a column of up to 32 bits, plus an origin. Those up to the next
@@ -98,14 +93,17 @@ public interface PackedKernels {
   void unpack(long column, int rows, int origin, int[] into);
 
   /**
-   * Gives the first rows of a column of up to {@link #SHORT_WIDTH} bits. Those up to the next
-   * multiple of 32 may be overwritten.
+   * Gives the first rows of a column of up to 16 bits, quickly up to {@link #SHORT_WIDTH}. Those up
+   * to the next multiple of 32 may be overwritten.
    */
   void unpack(long column, int rows, short[] into);
 
+  /** Unmarks those of so many rows whose tags are not in a set. The array has whole words' rows. */
+  void keepTagged(short[] tags, int rows, TagSet passing, long[] marks);
+
   /**
-   * Adds up the marked ones of such numbers, in a range of the marks' words. It takes twice as many
-   * at a time as it could where they are packed.
+   * Adds up the marked ones of numbers of up to {@link #SHORT_WIDTH} bits, in a range of the marks'
+   * words. It takes twice as many at a time as it could where they are packed.
    */
   void addMarked(
       short[] numbers, int width, int firstWord, int endWord, long[] marks, long[] totals);

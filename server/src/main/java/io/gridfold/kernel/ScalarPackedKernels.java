@@ -76,12 +76,11 @@ final class ScalarPackedKernels implements PackedKernels {
   }
 
   @Override
-  public void markBelow(long column, int bits, int rows, long limit, long[] marks) {
-    long mask = Packed.mask(bits);
+  public void markBelow(long column, int rows, long limit, long[] marks) {
     for (int first = 0; first < rows; first += Long.SIZE) {
       long word = 0;
       for (int row = first; row < first + Long.SIZE && row < rows; row++) {
-        word |= ((Packed.get(column, row) & mask) < limit ? 1L : 0) << row;
+        word |= (Packed.get(column, row) < limit ? 1L : 0) << row;
       }
       marks[first >>> 6] = word;
     }
@@ -109,6 +108,18 @@ final class ScalarPackedKernels implements PackedKernels {
       for (long rest = marks[word]; rest != 0; rest &= rest - 1) {
         add(totals, numbers[Long.SIZE * word + Long.numberOfTrailingZeros(rest)]);
       }
+    }
+  }
+
+  @Override
+  public void keepTagged(short[] tags, int rows, TagSet passing, long[] marks) {
+    for (int first = 0; first < rows; first += Long.SIZE) {
+      long kept = 0;
+      for (long rest = marks[first >>> 6]; rest != 0; rest &= rest - 1) {
+        int row = Long.numberOfTrailingZeros(rest);
+        kept |= (long) passing.verdict(Short.toUnsignedInt(tags[first + row])) << row;
+      }
+      marks[first >>> 6] = kept;
     }
   }
 

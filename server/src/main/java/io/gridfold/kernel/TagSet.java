@@ -9,7 +9,7 @@ import java.util.Arrays;
 public final class TagSet {
   public static final TagSet ALL = new TagSet(new int[0], new int[0]);
 
-  static final int LOW_BITS = 9;
+  public static final int LOW_BITS = 9;
   static final int LOW_MASK = (1 << LOW_BITS) - 1;
 
   /** So many ints have a bit for each low part. Those of the high parts follow. */
@@ -18,26 +18,29 @@ public final class TagSet {
   /** Two ranges of low parts hold all that fail an arc, and two of high parts most lists. */
   private static final int FEW_EDGES = 4;
 
+  /** The numbers at which the verdict changes, in order. Lower ones pass. Nobody changes them. */
+  public final int[] lowEdges;
+
+  public final int[] highEdges;
+
   final int[] bits = new int[2 * LOW_INTS];
 
   /**
-   * For the low parts and then for whole tags, two ranges that fail: each one's first number and
+   * For the low parts and then for the high ones, two ranges that fail: each one's first number and
    * its size, with their signs flipped. Empty if more ranges fail.
    */
   final short[] ranges;
 
-  private final boolean hasAll;
-
-  /** Each list has, in order, the numbers at which the verdict changes. Lower ones pass. */
   public TagSet(int[] lowEdges, int[] highEdges) {
-    hasAll = lowEdges.length + highEdges.length == 0;
+    this.lowEdges = lowEdges;
+    this.highEdges = highEdges;
     Arrays.fill(bits, -1);
     flip(lowEdges, 0);
     flip(highEdges, LOW_INTS);
     ranges = new short[Math.max(lowEdges.length, highEdges.length) > FEW_EDGES ? 0 : 2 * FEW_EDGES];
     if (ranges.length > 0) {
-      setRanges(lowEdges, 0, 0);
-      setRanges(highEdges, LOW_BITS, FEW_EDGES);
+      setRanges(lowEdges, 0);
+      setRanges(highEdges, FEW_EDGES);
     }
   }
 
@@ -49,19 +52,18 @@ public final class TagSet {
     }
   }
 
-  /** They serve only tags of up to {@link PackedKernels#SHORT_WIDTH} bits. */
-  private void setRanges(int[] edges, int shift, int first) {
-    int end = 1 << PackedKernels.SHORT_WIDTH;
+  private void setRanges(int[] edges, int first) {
+    int end = 1 << LOW_BITS;
     for (int at = 0; at < FEW_EDGES; at += 2) {
-      int from = at < edges.length ? Math.min(end, edges[at] << shift) : end;
-      int until = at + 1 < edges.length ? Math.min(end, edges[at + 1] << shift) : end;
+      int from = at < edges.length ? edges[at] : end;
+      int until = at + 1 < edges.length ? edges[at + 1] : end;
       ranges[first + at] = (short) (from ^ Short.MIN_VALUE);
       ranges[first + at + 1] = (short) ((until - from) ^ Short.MIN_VALUE);
     }
   }
 
   public boolean hasAll() {
-    return hasAll;
+    return lowEdges.length + highEdges.length == 0;
   }
 
   /** 1 if a tag passes, and else 0. */

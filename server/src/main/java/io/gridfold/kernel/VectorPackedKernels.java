@@ -341,10 +341,10 @@ final class VectorPackedKernels implements PackedKernels {
     ShortVector firstLows = zero.add(ranges[1]);
     ShortVector secondLow = zero.add(ranges[2]);
     ShortVector secondLows = zero.add(ranges[3]);
-    ShortVector firstTag = zero.add(ranges[4]);
-    ShortVector firstTags = zero.add(ranges[5]);
-    ShortVector secondTag = zero.add(ranges[6]);
-    ShortVector secondTags = zero.add(ranges[7]);
+    ShortVector firstHigh = zero.add(ranges[4]);
+    ShortVector firstHighs = zero.add(ranges[5]);
+    ShortVector secondHigh = zero.add(ranges[6]);
+    ShortVector secondHighs = zero.add(ranges[7]);
     for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
       int from = (int) scans[at + FROM];
       int until = (int) scans[at + UNTIL];
@@ -370,6 +370,7 @@ final class VectorPackedKernels implements PackedKernels {
         ShortVector tag =
             pairs.lanewise(LSHL, tagGap).and(tagHigh).or(pairs.and(tagLow)).reinterpretAsShorts();
         ShortVector part = tag.and((short) TagSet.LOW_MASK);
+        ShortVector rest = tag.lanewise(LSHR, TagSet.LOW_BITS);
         VectorMask<Short> in =
             ranks
                 .lt(length)
@@ -378,8 +379,8 @@ final class VectorPackedKernels implements PackedKernels {
                     part.sub(firstLow)
                         .lt(firstLows)
                         .or(part.sub(secondLow).lt(secondLows))
-                        .or(tag.sub(firstTag).lt(firstTags))
-                        .or(tag.sub(secondTag).lt(secondTags)));
+                        .or(rest.sub(firstHigh).lt(firstHighs))
+                        .or(rest.sub(secondHigh).lt(secondHighs)));
         ShortVector taken = none.blend(number, in);
         pairs = taken.reinterpretAsInts();
         sums = sums.add(pairs.lanewise(LSHR, Short.SIZE).add(pairs.and(low)));
@@ -638,15 +639,15 @@ final class VectorPackedKernels implements PackedKernels {
   }
 
   @Override
-  public void markBelow(long column, int bits, int rows, long limit, long[] marks) {
+  public void markBelow(long column, int rows, long limit, long[] marks) {
     int width = Packed.widthOf(column);
     if (width > WIDEST) {
-      SCALAR.markBelow(column, bits, rows, limit, marks);
+      SCALAR.markBelow(column, rows, limit, marks);
       return;
     }
     ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
     IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
-    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(bits));
+    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
     IntVector limits = IntVector.broadcast(INTS, (int) limit);
     long at = Packed.address(column, 0);
     long last = Packed.address(column, (rows - 1) & -LANES);
@@ -691,7 +692,7 @@ final class VectorPackedKernels implements PackedKernels {
   @Override
   public void unpack(long column, int rows, short[] into) {
     int width = Packed.widthOf(column);
-    if (width > WIDEST) {
+    if (width > Math.min(WIDEST, SHORT_WIDTH)) {
       SCALAR.unpack(column, rows, into);
       return;
     }
@@ -746,6 +747,41 @@ final class VectorPackedKernels implements PackedKernels {
     int max = most.max(most.lanewise(LSHL, Short.SIZE)).reduceLanes(VectorOperators.MAX);
     ScalarPackedKernels.put(
         totals, count, sums.reduceLanes(ADD), 0, min >> Short.SIZE, max >> Short.SIZE);
+  }
+
+  @Override
+  public void keepTagged(short[] tags, int rows, TagSet passing, long[] marks) {
+    short[] ranges = passing.ranges;
+    if (ranges.length == 0) {
+      SCALAR.keepTagged(tags, rows, passing, marks);
+      return;
+    }
+    ShortVector zero = ShortVector.fromArray(SHORTS, NO_SHORTS, 0);
+    ShortVector firstLow = zero.add(ranges[0]);
+    ShortVector firstLows = zero.add(ranges[1]);
+    ShortVector secondLow = zero.add(ranges[2]);
+    ShortVector secondLows = zero.add(ranges[3]);
+    ShortVector firstHigh = zero.add(ranges[4]);
+    ShortVector firstHighs = zero.add(ranges[5]);
+    ShortVector secondHigh = zero.add(ranges[6]);
+    ShortVector secondHighs = zero.add(ranges[7]);
+    for (int first = 0; first < rows; first += Long.SIZE) {
+      long failing = 0;
+      for (int lane = 0; lane < Long.SIZE; lane += 2 * LANES) {
+        ShortVector tag = ShortVector.fromArray(SHORTS, tags, first + lane);
+        ShortVector part = tag.and((short) TagSet.LOW_MASK);
+        ShortVector rest = tag.lanewise(LSHR, TagSet.LOW_BITS);
+        failing |=
+            part.sub(firstLow)
+                    .lt(firstLows)
+                    .or(part.sub(secondLow).lt(secondLows))
+                    .or(rest.sub(firstHigh).lt(firstHighs))
+                    .or(rest.sub(secondHigh).lt(secondHighs))
+                    .toLong()
+                << lane;
+      }
+      marks[first >>> 6] &= ~failing;
+    }
   }
 
   @Override

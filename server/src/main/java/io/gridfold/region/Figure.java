@@ -18,7 +18,14 @@ sealed interface Figure permits Ring, Corridor, Union, Holed {
     if (!cell.overlaps(bounds())) {
       Arrays.fill(mask, 0, points.strips(), 0);
     } else if (shared.equals(cell) || shared.keep(points, mask)) {
-      keepWithin(shared, points, mask);
+      // A test costs as much for a strip with one row as for a full one.
+      if (points.gatherIfFew(mask) instanceof Points few) {
+        long[] kept = few.all();
+        keepWithin(shared, few, kept);
+        points.scatter(kept, mask);
+      } else {
+        keepWithin(shared, points, mask);
+      }
     }
   }
 }

@@ -2,6 +2,7 @@ package io.gridfold.walk;
 
 import io.gridfold.kernel.Kernels;
 import io.gridfold.kernel.RowKernels;
+import io.gridfold.kernel.TagSet;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Points;
 
@@ -47,17 +48,13 @@ public abstract class ArrayChunk extends RowChunk {
   }
 
   @Override
-  protected final void markTagsBelow(int bits, int limit, long[] marks) {
+  protected final void keepTagged(TagSet passing, long[] marks) {
     char[] tags = tags();
-    if (tags.length == 0) {
-      Marks.setFirst(rows(), rows(), marks);
-      return;
-    }
-    int[] fields = ChunkScan.get().tags;
+    short[] fields = ChunkScan.get().tags;
     for (int row = 0, rows = rows(); row < rows; row++) {
-      fields[row] = tags[start + row] & ~(-1 << bits);
+      fields[row] = tags.length == 0 ? 0 : (short) tags[start + row];
     }
-    Kernels.rows().markBelow(fields, 0, rows(), limit, marks);
+    Kernels.packed().keepTagged(fields, rows(), passing, marks);
   }
 
   private long[] longs(int column) {

@@ -18,8 +18,8 @@ final class ChunkScan {
 
   final long[] lowEnough = Marks.create();
 
-  /** For {@link ArrayChunk#markTagsBelow}. */
-  final int[] tags = new int[RowChunk.MOST_ROWS + ArrayChunk.SPARE_ROWS];
+  /** For {@link ArrayChunk#keepTagged}. */
+  final short[] tags = new short[RowChunk.MOST_ROWS];
 
   private final long[] matching = Marks.create();
   private final long[] held = Marks.create();
@@ -106,10 +106,10 @@ final class ChunkScan {
   private long[] heldBy(RowFilter filter, int place, RowChunk chunk, Extent box) {
     Turn.giveWay();
     Marks.copy(matching, chunk.rows(), held);
+    filter.keepMatchingIn(place, chunk, held);
     if ((chunk.crossing >>> place & 1) != 0) {
       filter.keepInPlace(place, chunk.extent().intersect(box), pointsOf(chunk), held);
     }
-    filter.keepMatchingIn(place, chunk, held);
     return held;
   }
 

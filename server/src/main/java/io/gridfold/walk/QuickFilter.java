@@ -15,9 +15,9 @@ public final class QuickFilter {
   /** Equal for equal conditions, and for no others. */
   public final Digest key;
 
-  QuickFilter(ValueRange values, TagCondition tags, Digest key) {
+  QuickFilter(ValueRange values, TagSet tags, Digest key) {
     this.values = values;
-    this.tags = tags.passing();
+    this.tags = tags;
     this.key = key;
   }
 }

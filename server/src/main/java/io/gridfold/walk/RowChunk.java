@@ -1,5 +1,6 @@
 package io.gridfold.walk;
 
+import io.gridfold.kernel.TagSet;
 import io.gridfold.reading.SensorNames;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Points;
@@ -64,8 +65,8 @@ public abstract class RowChunk extends Cell {
    */
   protected abstract void markBelow(int column, long limit, long[] marks);
 
-  /** The same for the lowest so many bits of their tags, and any limit above 0. */
-  protected abstract void markTagsBelow(int bits, int limit, long[] marks);
+  /** Unmarks the rows whose tags are not in a set. */
+  protected abstract void keepTagged(TagSet passing, long[] marks);
 
   /** Gives each row's sensor as a code, and returns what names those. */
   public abstract SensorNames readSensors(int[] codes);

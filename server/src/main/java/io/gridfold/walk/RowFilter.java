@@ -1,5 +1,6 @@
 package io.gridfold.walk;
 
+import io.gridfold.kernel.TagSet;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.SensorSet;
@@ -40,6 +41,8 @@ public final class RowFilter {
   /** Threads that race work out the same. */
   private @Nullable Digest key;
 
+  private final @Nullable Digest[] ownDigests;
+
   private @Nullable QuickFilter quick;
 
   public RowFilter(List<Region> regions, List<Condition> conditions) {
@@ -54,6 +57,7 @@ public final class RowFilter {
       columns |= condition.columns();
     }
     ownConditions = new Condition[wheresOfRegions.size()];
+    ownDigests = new Digest[ownConditions.length];
     long places = 0;
     for (int place = 0; place < ownConditions.length; place++) {
       if (!wheresOfRegions.get(place).equals(Where.ALL)) {
@@ -114,12 +118,12 @@ public final class RowFilter {
 
   private @Nullable QuickFilter newQuick() {
     ValueRange values = ValueRange.ALL;
-    TagCondition tags = TagCondition.ALL;
+    TagSet tags = TagSet.ALL;
     for (Condition condition : conditions) {
       if (condition instanceof ValueRange range && values.equals(ValueRange.ALL)) {
         values = range;
-      } else if (condition instanceof TagCondition some && tags.passesAll()) {
-        tags = some;
+      } else if (condition instanceof TagCondition some && tags.hasAll()) {
+        tags = some.passing;
       } else {
         return null;
       }
@@ -211,12 +215,19 @@ public final class RowFilter {
 
   private Digest digestOf(int place) {
     Digest region = regions[place].digest();
-    return ownCondition(place) instanceof Condition own
-        ? Digest.of(
-            LongStream.concat(
-                    LongStream.of(region.high(), region.low()), LongStream.of(own.words()))
-                .toArray())
-        : region;
+    if (!(ownCondition(place) instanceof Condition own)) {
+      return region;
+    }
+    Digest known = ownDigests[place];
+    if (known == null) {
+      long[] its = own.words();
+      long[] words = Arrays.copyOf(its, its.length + 2);
+      words[its.length] = region.high();
+      words[its.length + 1] = region.low();
+      known = Digest.of(words);
+      ownDigests[place] = known;
+    }
+    return known;
   }
 
   /** Unmarks the rows outside a region. The marked ones all lie within some bounds. */

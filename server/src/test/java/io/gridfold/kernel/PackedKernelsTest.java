@@ -179,6 +179,18 @@ class PackedKernelsTest {
   }
 
   @Test
+  void keptTagsAgree() {
+    agree(kernels -> {
+      int rows = random.nextInt(ROWS + 1);
+      short[] tags = new short[ROWS];
+      long[] marks = marks(0, rows);
+      kernels.unpack(values(random.nextInt(Character.SIZE + 1)), rows, tags);
+      kernels.keepTagged(tags, rows, new TagSet(edges(512), edges(128)), marks);
+      return marks;
+    });
+  }
+
+  @Test
   void unpackedRowsAgree() {
     agree(kernels -> {
       int width = Packed.width(random.nextInt(Integer.SIZE + 1));

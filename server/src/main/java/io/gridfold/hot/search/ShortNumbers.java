@@ -3,18 +3,21 @@ package io.gridfold.hot.search;
 import io.gridfold.hot.slab.Tally;
 import io.gridfold.hot.slab.ValueCode;
 import io.gridfold.kernel.Kernels;
+import io.gridfold.kernel.Packed;
 import io.gridfold.reading.Totals;
 import io.gridfold.walk.Marks;
 import io.gridfold.walk.RowChunk;
+import java.util.Arrays;
 
 /**
- * The narrow numbers of a chunk, unpacked once for all the buckets that it meets. One thread uses
- * it at a time.
+ * The narrow numbers of a chunk and its tags, unpacked once for all the buckets that it meets. One
+ * thread uses it at a time.
  */
 final class ShortNumbers {
   private static final long ONE_ROW = 1L << Integer.SIZE;
 
   final short[] numbers = new short[RowChunk.MOST_ROWS];
+  final short[] tags = new short[RowChunk.MOST_ROWS];
 
   /**
    * For each offset: the count followed by the sum, the greatest number, and the greatest
@@ -26,6 +29,15 @@ final class ShortNumbers {
 
   void unpack(long column, int rows) {
     Kernels.packed().unpack(column, rows, numbers);
+  }
+
+  /** A column of no width is not read. */
+  void unpackTags(long column, int rows) {
+    if (Packed.widthOf(column) == 0) {
+      Arrays.fill(tags, 0, rows, (short) 0);
+    } else {
+      Kernels.packed().unpack(column, rows, tags);
+    }
   }
 
   /** Tallies each of the marked rows under its own offset, which is below their number. */

@@ -8,6 +8,7 @@ import io.gridfold.hot.slab.ValueCode;
 import io.gridfold.kernel.Kernels;
 import io.gridfold.kernel.Packed;
 import io.gridfold.kernel.PackedKernels;
+import io.gridfold.kernel.TagSet;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Points;
 import io.gridfold.walk.Column;
@@ -36,6 +37,7 @@ abstract class SlabChunk extends RowChunk {
 
   private final ShortNumbers shorts;
   private boolean unpacked;
+  private boolean hasUnpackedTags;
 
   /** Chunks may share the shorts if each is scanned before the next one is. */
   SlabChunk(ShortNumbers shorts) {
@@ -64,6 +66,7 @@ abstract class SlabChunk extends RowChunk {
             ? Packed.from(Stripes.column(directory, inCell, Stripes.TAGS), aligned(from))
             : NO_TAGS;
     unpacked = false;
+    hasUnpackedTags = false;
     setRows(from - aligned(from), until - aligned(from));
   }
 
@@ -110,13 +113,13 @@ abstract class SlabChunk extends RowChunk {
   }
 
   @Override
-  protected final void markTagsBelow(int bits, int limit, long[] marks) {
-    int held = Math.min(bits, Packed.widthOf(columns[Stripes.TAGS]));
-    if (limit > Packed.mask(held)) {
-      Marks.setFirst(rows(), rows(), marks);
-    } else {
-      Kernels.packed().markBelow(readable(Stripes.TAGS), held, rows(), limit, marks);
+  protected final void keepTagged(TagSet passing, long[] marks) {
+    if (!hasUnpackedTags) {
+      shorts.unpackTags(
+          columns[Stripes.TAGS] == NO_TAGS ? NO_TAGS : readable(Stripes.TAGS), rows());
+      hasUnpackedTags = true;
     }
+    Kernels.packed().keepTagged(shorts.tags, rows(), passing, marks);
   }
 
   @Override
