@@ -69,6 +69,7 @@ public final class QueryGate {
   private int turns;
 
   private boolean sweeping;
+  private long searchedNanos;
   private volatile int size;
   private volatile long meanCostNanos;
   private volatile boolean overloaded;
@@ -105,6 +106,11 @@ public final class QueryGate {
 
   private long timeFor(long searches) {
     return searches * meanCostNanos / threads.count();
+  }
+
+  /** How long each thread has spent on searches so far, its waits for a core included. */
+  public synchronized long busyNanos() {
+    return searchedNanos / threads.count();
   }
 
   public boolean isOverloaded() {
@@ -213,6 +219,7 @@ public final class QueryGate {
     search.run();
     long nanos = loop.nanoTime() - startedAtNanos;
     synchronized (this) {
+      searchedNanos += nanos;
       token.debtNanos += nanos;
       dataset.debtNanos += nanos;
       meanCostNanos =

@@ -68,9 +68,14 @@ public final class WriteMemory {
      */
     public boolean stageHasRoomFor(long more, Flow flow) {
       long others = inStage.othersBytes();
-      boolean favoured = more <= pageBytes || (flow.isLive() && more <= limitBytes / 16);
+      boolean favoured =
+          more <= pageBytes || (flow.urgency().isRecent() && more <= limitBytes / 16);
       return others == 0
           || others + all.counted(more) <= (favoured ? limitBytes : limitBytes / 4 * 3);
+    }
+
+    public long bytes() {
+      return claim.bytes();
     }
 
     public boolean isEmpty() {

@@ -3,6 +3,7 @@ package io.gridfold.env;
 import static io.gridfold.env.Tuning.MILLIS;
 
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
 /**
@@ -19,7 +20,6 @@ public final class CoreLoad {
   /** A wait fades away in so many times its own length, which bridges the gap to the next. */
   private static final int FADING = 4;
 
-  private static final long REFUSING_NANOS = 3_000 * MILLIS;
   private static final long RATE_SPAN_NANOS = 250 * MILLIS;
 
   /** Folding comes in waves, which say nothing of the feed's size. */
@@ -33,10 +33,10 @@ public final class CoreLoad {
   private final FadingMean byteRate = new FadingMean(RATE_SPAN_NANOS);
   private final FadingMean meanByteRate = new FadingMean(COST_SPAN_NANOS);
   private final FadingMean meanCores = new FadingMean(COST_SPAN_NANOS);
+  private final LongAdder refused = new LongAdder();
   private long chargedAtNanos;
+  private long feedBytes;
   private volatile long fadedAtNanos;
-  private volatile long refusedAtNanos;
-  private volatile long overloadedAtNanos;
   private volatile Backlogs backlogs = new Backlogs(0, 0);
 
   /** The CPU clock is that of the calling thread. */
@@ -45,12 +45,11 @@ public final class CoreLoad {
     this.cpuClock = cpuClock;
     fadedAtNanos = clock.getAsLong();
     chargedAtNanos = fadedAtNanos;
-    refusedAtNanos = fadedAtNanos - REFUSING_NANOS;
-    overloadedAtNanos = refusedAtNanos;
   }
 
   /** Notes that a step of a small query, which was ready to run at one time, began at another. */
   public void onBegin(long readyAtNanos, long nowNanos) {
+    refused.decrement();
     long atNanos = nowNanos + FADING * Math.min(nowNanos - readyAtNanos, LONGEST_NANOS);
     if (atNanos - fadedAtNanos > 0) {
       fadedAtNanos = atNanos;
@@ -67,19 +66,13 @@ public final class CoreLoad {
     return waitNanos() > CROWDED_NANOS;
   }
 
-  public void onQueryRefused(boolean inOverload) {
-    refusedAtNanos = clock.getAsLong();
-    if (inOverload) {
-      overloadedAtNanos = refusedAtNanos;
-    }
+  public void onQueryRefused() {
+    refused.increment();
   }
 
-  public boolean hasQueryOverload() {
-    return clock.getAsLong() - overloadedAtNanos < REFUSING_NANOS;
-  }
-
-  public boolean refusesQueries() {
-    return clock.getAsLong() - refusedAtNanos < REFUSING_NANOS;
+  /** How many more queries have been refused than begun, ever. */
+  public long refusedOverBegun() {
+    return refused.sum();
   }
 
   public Backlogs backlogs() {
@@ -104,14 +97,26 @@ public final class CoreLoad {
   public synchronized void chargeFeed(long bytes, long cpuNanos) {
     double nanos = (double) Math.max(1, clock.getAsLong() - chargedAtNanos);
     chargedAtNanos += (long) nanos;
+    feedBytes += bytes;
     byteRate.add((double) bytes / nanos, nanos);
     meanByteRate.add((double) bytes / nanos, nanos);
     meanCores.add((double) cpuNanos / nanos, nanos);
   }
 
+  /** The bytes of all the rows that have been applied. */
+  public synchronized long feedBytes() {
+    return feedBytes;
+  }
+
+  /** The bytes a nanosecond at which rows now come. */
+  public synchronized double feedRate() {
+    chargeFeed(0, 0);
+    return byteRate.get();
+  }
+
   /** The cores that it takes to apply and fold rows as fast as they now come. */
   public synchronized double feedCores() {
-    chargeFeed(0, 0);
-    return meanByteRate.get() > 0 ? meanCores.get() * byteRate.get() / meanByteRate.get() : 0;
+    double rate = feedRate();
+    return meanByteRate.get() > 0 ? meanCores.get() * rate / meanByteRate.get() : 0;
   }
 }

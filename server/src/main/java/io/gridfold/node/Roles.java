@@ -64,9 +64,6 @@ final class Roles {
   final CopyServer copies;
   private final Eraser eraser;
 
-  /** Whether the node has ever told its clients that it is ready. */
-  private boolean wasReady;
-
   private final DiskReserve reserve;
 
   /** {@code ledgerCaughtUp} says whether this node's disk holds what it should of the ledger. */
@@ -95,7 +92,7 @@ final class Roles {
         new Tiles(
             context, stores, worker, memory, reserve, this::export, new HeartbeatPoll(context));
     reads = new ReadServer(context, tiles);
-    progress = new ProgressReports(context, tiles, () -> wasReady);
+    progress = new ProgressReports(context, tiles, reads.aggregator().gate());
     writes = new WriteGateway(context, commands, sampler, memory, clock::earliest);
     copies = new CopyServer(context, tiles);
     queries = new QueryGateway(context, tiles, reads.aggregator());
@@ -122,10 +119,6 @@ final class Roles {
   void advance() {
     tiles.advance();
     eraser.advance();
-  }
-
-  void setReady(boolean isReady) {
-    wasReady |= isReady;
   }
 
   private CompletableFuture<Export> export(String dataset, List<Box> boxes) {

@@ -15,7 +15,7 @@ class FlowTest {
     for (int row = 0; row < count; row++) {
       rows.add("car", NOW - 1_000 * secondsOld.applyAsLong(row), 0, 0, 0);
     }
-    return Flow.of("d", rows.build(), NOW).urgency();
+    return Urgency.ofAge(NOW - Flow.medianMillis(rows.build()));
   }
 
   @Test

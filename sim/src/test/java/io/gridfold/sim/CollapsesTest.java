@@ -38,7 +38,6 @@ class CollapsesTest {
   }
 
   @Test
-  @ExpectedToFail("small queries: flood of rows")
   void queriesStayQuickInAFloodOfRows() {
     assertMeetsItsGoals(Collapse.FLOODS_SLOW_QUERIES, true);
   }

@@ -39,9 +39,7 @@ class WriteBudgetTest {
     assertTrue(p95 < Long.MAX_VALUE, "over a twentieth of the queries were refused");
   }
 
-  /** The writers' pace swings about the limit. */
   @Test
-  @ExpectedToFail("the queries' p99")
   void andTheQueriesStayQuick() {
     for (int seed = 1; seed <= 8; seed++) {
       scene = new Scene(seed, Feed.settings(), 3);

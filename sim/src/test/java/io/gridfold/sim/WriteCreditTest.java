@@ -72,6 +72,24 @@ class WriteCreditTest {
     finish(live);
   }
 
+  /** Such are the rows that clients send again after a flood. */
+  @Test
+  void rowsThatAreHalfAMinuteBehindGetWhatTheLiveFeedLeaves() {
+    startWithLimit(3);
+    Feed live = feed("d", 7_000, 0);
+    scene.world.runFor(SECONDS);
+    Feed delayed = feed("d", 2 * LIMIT_ROWS_PER_SECOND, MINUTE_MILLIS / 2);
+    scene.world.runFor(4 * SECONDS);
+    delayed.startCounting();
+    scene.world.runFor(4 * SECONDS);
+    assertEquals(0, live.refused(), live::toString);
+    assertTrue(live.millis(0.99) <= 200, live::toString);
+    assertTrue(delayed.acknowledgedRows() >= 0.8 * 4 * 3_000, delayed::toString);
+    assertTrue(delayed.millis(1) < 2_000, delayed::toString);
+    delayed.stop();
+    finish(live);
+  }
+
   @Test
   void historyGivesWayToQueriesThatWaitForACoreAndNeverStops() {
     scene = new Scene(1, Feed.settings(), 3);

@@ -1,8 +1,8 @@
 package io.gridfold.intake.gateway;
 
-import io.gridfold.admission.Credit;
 import io.gridfold.admission.Flow;
 import io.gridfold.admission.WriteMemory;
+import io.gridfold.env.FadingMean;
 import io.gridfold.env.Tuning;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,8 +16,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * The writes that a gateway has admitted and not yet answered. Only memory bounds them, so an
- * election costs no write, until a stream's writer says that their flow is overloaded. The flow's
- * credit is then what was acknowledged in the last second. Owned by the main loop.
+ * election costs no write, until a stream's writer says that their flow is overloaded. It then
+ * keeps only as many as it acknowledged in the last second, so that each is answered in time. The
+ * writers alone set the rate. Owned by the main loop.
  */
 final class AdmittedWrites {
   /** Shorter than clients' usual time-outs, since a write that is sent again is stored twice. */
@@ -34,19 +35,28 @@ final class AdmittedWrites {
 
   private static final class Account {
     final WriteMemory.Share memory;
-    final Credit credit;
+
+    /** The bytes acknowledged in the time that its queue may take. */
+    final FadingMean earnedBytes;
+
     long earnedAtNanos;
     long overloadedAtNanos;
     boolean overloaded;
 
-    Account(WriteMemory.Share memory, long nowNanos) {
+    Account(WriteMemory.Share memory, long queueNanos, long nowNanos) {
+      earnedBytes = new FadingMean((double) queueNanos);
       this.memory = memory;
-      credit = new Credit(1, QUEUE_NANOS, nowNanos);
+      earnedAtNanos = nowNanos;
+    }
+
+    void earn(long bytes, long nowNanos) {
+      earnedBytes.add(0, (double) (nowNanos - earnedAtNanos));
+      earnedBytes.set(earnedBytes.get() + (double) bytes);
       earnedAtNanos = nowNanos;
     }
   }
 
-  private record Admitted(Write write, Account account, long atNanos) {}
+  private record Admitted(Write write, Account account) {}
 
   private final WriteMemory memory;
   private final Map<Flow, Account> accounts = new HashMap<>();
@@ -68,17 +78,19 @@ final class AdmittedWrites {
   Room admit(Write write, long nowNanos) {
     Account account =
         accounts.computeIfAbsent(
-            write.flow(), _ -> new Account(memory.newGatewayShare(), nowNanos));
+            write.flow(),
+            flow -> new Account(memory.newGatewayShare(), queueNanos(flow), nowNanos));
     Room room = room(account, nowNanos);
     if (room == Room.ENOUGH && !account.memory.stageHasRoomFor(write.bytes(), write.flow())) {
       room = nowNanos - earnedAtNanos < QUEUE_NANOS ? Room.OVERLOADED : Room.STALLED;
     }
     if (room == Room.ENOUGH) {
       earnedAtNanos = admitted.isEmpty() ? nowNanos : earnedAtNanos;
-      account.earnedAtNanos = account.memory.isEmpty() ? nowNanos : account.earnedAtNanos;
+      if (account.memory.isEmpty()) {
+        account.earn(0, nowNanos);
+      }
       account.memory.add(write.bytes());
-      account.credit.spend(write.bytes());
-      var one = new Admitted(write, account, nowNanos);
+      var one = new Admitted(write, account);
       admitted.add(one);
       var _ = write.done().whenComplete((_, _) -> answered.add(one));
     }
@@ -94,6 +106,19 @@ final class AdmittedWrites {
           overloaded
               || (account.overloaded && nowNanos - account.overloadedAtNanos < QUEUE_NANOS / 2);
     }
+  }
+
+  /** Whether its flow is overloaded, and it has waited half as long again as it should have. */
+  boolean hasWaitedTooLong(Write write, long nowNanos) {
+    long waitedNanos = nowNanos - write.deadlineNanos() + Tuning.REQUEST_NANOS;
+    return waitedNanos > queueNanos(write.flow()) * 3 / 2
+        && accounts.get(write.flow()) instanceof Account account
+        && account.overloaded;
+  }
+
+  /** Senders of old rows wait for longer, and the order of their rows is worth more than haste. */
+  private static long queueNanos(Flow flow) {
+    return flow.urgency().isRecent() ? QUEUE_NANOS : 2 * QUEUE_NANOS;
   }
 
   /** Whether even a live write to the dataset would be refused as overload. Any thread may ask. */
@@ -128,11 +153,8 @@ final class AdmittedWrites {
       admitted.remove(one);
       Account account = one.account;
       account.memory.add(-one.write.bytes());
-      if (one.write.done().isCompletedExceptionally()) {
-        account.credit.writeOff(one.write.bytes());
-      } else {
-        account.credit.earn(one.write.bytes(), nowNanos - one.atNanos, nowNanos);
-        account.earnedAtNanos = nowNanos;
+      if (!one.write.done().isCompletedExceptionally()) {
+        account.earn(one.write.bytes(), nowNanos);
         earnedAtNanos = nowNanos;
       }
       publish(one.write.flow(), account, nowNanos);
@@ -149,7 +171,7 @@ final class AdmittedWrites {
 
   private static Room room(Account account, long nowNanos) {
     if (account.memory.hasRoom()) {
-      boolean spent = account.overloaded && account.credit.spentShare(nowNanos) >= 1;
+      boolean spent = account.overloaded && account.memory.bytes() > account.earnedBytes.get();
       return spent ? Room.OVERLOADED : Room.ENOUGH;
     }
     boolean flowing = nowNanos - account.earnedAtNanos < QUEUE_NANOS;

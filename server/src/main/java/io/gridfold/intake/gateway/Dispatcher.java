@@ -61,6 +61,9 @@ final class Dispatcher {
 
     /** A writer has said whether the flow is overloaded. */
     void onLoad(Flow flow, boolean overloaded);
+
+    /** Whether the write's flow is overloaded, and it has waited too long for that. */
+    boolean hasWaitedTooLong(Write write);
   }
 
   /** A flow's last batch that was committed. */
@@ -227,13 +230,15 @@ final class Dispatcher {
 
   /**
    * Whether a batch that waits for full writers would by now be committed too late. Its clients
-   * would then be left in doubt, so they had better hear that nothing was stored.
+   * would then have given up or be left in doubt, so they had better hear that nothing was stored.
    */
   private boolean isOutOfTime(Flight flight, long commitNanos) {
     long atNanos = context.nowNanos() + commitNanos + 2 * LULL_NANOS;
-    return context.nowNanos() - fullUntilNanos < 0
-        && pace.isMoving()
-        && flight.batch.writes().stream().allMatch(write -> atNanos - write.deadlineNanos() > 0);
+    List<Write> writes = flight.batch.writes();
+    return writes.stream().allMatch(listener::hasWaitedTooLong)
+        || (context.nowNanos() - fullUntilNanos < 0
+            && pace.isMoving()
+            && writes.stream().allMatch(write -> atNanos - write.deadlineNanos() > 0));
   }
 
   private void rest(Flight flight, int stream) {
@@ -271,7 +276,7 @@ final class Dispatcher {
       denyIfNowhere(flight);
       return null;
     }
-    StreamInfo stream = prefixes(flight).choose(flight.stream, suspect());
+    StreamInfo stream = prefixes(flight).choose(flight.stream, suspect(), queuedBytes(flight));
     flight.stream = stream;
     flight.state = stream == null ? State.RESTING : State.ASKING;
     if (stream != null) {
@@ -280,6 +285,21 @@ final class Dispatcher {
       byId.put(flight.ids.getLast(), flight);
     }
     return stream;
+  }
+
+  /** What this gateway has of the batch's flow at each stream, while its batches are slow. */
+  private Map<Integer, Long> queuedBytes(Flight flight) {
+    Flow flow = flight.batch.flow();
+    if (!(lastCommits.get(flow) instanceof Commit last) || last.tookNanos < LULL_NANOS) {
+      return Map.of();
+    }
+    var bytes = new HashMap<Integer, Long>();
+    for (Flight other : flights) {
+      if (other.stream instanceof StreamInfo stream && other.batch.flow().equals(flow)) {
+        bytes.merge(stream.id(), (long) other.batch.requests().bytes(), Long::sum);
+      }
+    }
+    return bytes;
   }
 
   /**

@@ -64,9 +64,11 @@ final class PrefixChooser {
   /**
    * Null if no stream is open. A batch that has {@code left} a stream has no time for a second slow
    * one, so it avoids that one's machine. A {@code suspect}'s machine comes after the other sound
-   * ones.
+   * ones. Of two draws it takes the stream with the shorter queue, or one writer would be idle
+   * while batches ran out of time at another.
    */
-  @Nullable StreamInfo choose(@Nullable StreamInfo left, @Nullable NodeId suspect) {
+  @Nullable StreamInfo choose(
+      @Nullable StreamInfo left, @Nullable NodeId suspect, Map<Integer, Long> queuedBytes) {
     if (listedAtCut != context.map().changedAt()) {
       listedAtCut = context.map().changedAt();
       open = context.map().openStreams().toList();
@@ -83,6 +85,12 @@ final class PrefixChooser {
                   Collectors.groupingBy(
                       stream -> rank(stream, left, suspect), TreeMap::new, Collectors.toList()));
       drawn = draw(byRank.firstEntry().getValue());
+    }
+    if (queuedBytes.get(drawn.id()) instanceof Long bytes
+        && draw(open) instanceof StreamInfo other
+        && queuedBytes.getOrDefault(other.id(), 0L) < bytes
+        && rank(other, left, suspect) == 0) {
+      drawn = other;
     }
     if (slow.get(drawn.id()) instanceof Slow was) {
       was.rest(context.nowNanos());

@@ -1,8 +1,7 @@
 package io.gridfold.intake.stream;
 
-import io.gridfold.admission.Credit;
 import io.gridfold.admission.Flow;
-import io.gridfold.admission.FlowPace;
+import io.gridfold.admission.Throttle;
 import io.gridfold.admission.WriteMemory;
 import io.gridfold.env.FadingMean;
 import io.gridfold.env.Tuning;
@@ -25,7 +24,9 @@ final class FlowQueue {
   /** A queue that has stood for this long is more than a burst, or a backlog after an election. */
   private static final long OVERLOAD_NANOS = Tuning.SECONDS;
 
-  private static final long MOST_WAIT_NANOS = 2 * Tuning.SECONDS;
+  /** A queue with a longer wait asks for no more batches. */
+  private static final long MOST_WAIT_NANOS = 1_500 * Tuning.MILLIS;
+
   private static final long MOST_COMMIT_NANOS = Tuning.SECONDS;
 
   /** What a request's time leaves for waiting here and being committed. */
@@ -67,7 +68,7 @@ final class FlowQueue {
       committedAtNanos = context.nowNanos();
       commitNanos.add((double) Math.min(committedAtNanos - sinceNanos, MOST_COMMIT_NANOS));
       // The extra quarter lets the credit grow even where commits take far longer than tiles.
-      credit.setQueueNanos(lagNanos + (long) (commitNanos.get() * 5 / 4));
+      throttle.setSpanNanos(lagNanos + (long) (commitNanos.get() * 5 / 4));
       return isOverloaded();
     }
   }
@@ -75,8 +76,8 @@ final class FlowQueue {
   private final Context context;
   private final Flow flow;
   private final WriteMemory.Share memory;
-  private final Credit credit;
-  private final FlowPace pace;
+  private final Throttle throttle;
+  private final LateTiles lateTiles;
 
   /** How far behind its cuts the flow may put a tile. Less urgent flows back off first. */
   private final long lagNanos;
@@ -101,8 +102,8 @@ final class FlowQueue {
     Tuning tuning = context.tuning();
     lagNanos = tuning.behindNanos() / 4 * (flow.isLive() ? 3 : 2);
     long leastBytes = (flow.isLive() ? 2L : 1L) * tuning.pageBytes();
-    credit = new Credit(leastBytes, lagNanos, context.nowNanos());
-    pace = new FlowPace(tuning.pageBytes(), lagNanos, context.nowNanos());
+    lateTiles = new LateTiles(tuning);
+    throttle = new Throttle(leastBytes, tuning.pageBytes(), lagNanos, context.nowNanos());
     committedAtNanos = context.nowNanos();
   }
 
@@ -126,7 +127,7 @@ final class FlowQueue {
     long now = context.nowNanos();
     return memory.hasRoom()
         && (uncommitted == 0 || !needsCredit() || now - committedAtNanos < OVERLOAD_NANOS)
-        && (waiting.isEmpty() || now - first().sinceNanos < MOST_WAIT_NANOS * 3 / 4);
+        && (waiting.isEmpty() || now - first().sinceNanos < MOST_WAIT_NANOS);
   }
 
   boolean isOverloaded() {
@@ -136,17 +137,17 @@ final class FlowQueue {
   /** Whether it is the tiles that keep batches waiting, as they would at any other writer. */
   boolean awaitsTiles() {
     return !waiting.isEmpty()
-        && ((!debts.isEmpty() && debts.element().cut > 0) || !pace.allowsMore(context.nowNanos()));
+        && ((!debts.isEmpty() && debts.element().cut > 0) || throttle.isPacing(context.nowNanos()));
   }
 
   /** The next batch, if there is credit for it. */
   @Nullable Waiting next() {
-    if (waiting.isEmpty() || !pace.allowsMore(context.nowNanos())) {
+    if (waiting.isEmpty()) {
       return null;
     }
     // A busy node's live batches are large, and one too many at each writer makes the tiles late.
     int bytes = flow.isLive() ? first().append.bulkBytes() : 1;
-    return credit.covers(bytes, context.nowNanos()) ? first() : null;
+    return throttle.allows(bytes, context.nowNanos()) ? first() : null;
   }
 
   /** Lets the next batch into a chunk. */
@@ -157,8 +158,7 @@ final class FlowQueue {
     var debt = new Debt(removeFirst().append);
     debts.add(debt);
     committedAtNanos = uncommitted++ == 0 ? debt.sinceNanos : committedAtNanos;
-    credit.spend(debt.bytes);
-    pace.spend(debt.bytes, context.nowNanos());
+    throttle.spend(debt.bytes, context.nowNanos());
     return debt;
   }
 
@@ -181,7 +181,7 @@ final class FlowQueue {
 
   /** Whether the tiles should be asked how far they have come, before the credit runs out. */
   boolean needsCredit() {
-    return credit.spentShare(context.nowNanos()) > 0.5 || (isWaiting() && next() == null);
+    return throttle.spentShare(context.nowNanos()) > 0.5 || (isWaiting() && next() == null);
   }
 
   boolean lacksCredit() {
@@ -198,17 +198,65 @@ final class FlowQueue {
 
   void addOwedTiles(BitSet tiles) {
     debts.forEach(debt -> debt.tiles.addTo(tiles));
+    lateTiles.addTo(tiles);
   }
 
-  /** Earns back what the tiles have applied. */
+  /** Earns back what the tiles have applied, and takes their load. */
   void settle(TileProgress progress) {
-    while (debts.peek() instanceof Debt debt
-        && debt.cut > 0
-        && progress.hasApplied(debt.tiles, debt.cut, flow.urgency(), isOverloaded())) {
+    long now = context.nowNanos();
+    lateTiles.settle(progress, flow.urgency());
+    var tiles = new BitSet();
+    long cutAtNanos = now;
+    while (debts.peek() instanceof Debt debt && debt.cut > 0 && isPaid(debt, progress)) {
       debts.remove();
-      pace.adjust(progress.slows(debt.tiles, flow.urgency(), isOverloaded()), context.nowNanos());
-      credit.earn(debt.bytes, context.nowNanos() - debt.sinceNanos, context.nowNanos());
+      debt.tiles.addTo(tiles);
+      throttle.earn(debt.bytes, now - debt.sinceNanos, now);
+      cutAtNanos = debt.cutAtNanos;
     }
+    if (!tiles.isEmpty()) {
+      double load = progress.load(tiles, flow.urgency());
+      if (flow.urgency() == Flow.Urgency.DELAYED) {
+        // Even its least credit could keep the tiles later than the live flow may have them.
+        load = Math.max(load, (double) (now - cutAtNanos) / (1.5 * (double) lagNanos));
+      }
+      throttle.onLoad(load, now);
+    }
+  }
+
+  /** Whether the tiles have applied a debt, but for a few that then have it in their backlog. */
+  private boolean isPaid(Debt debt, TileProgress progress) {
+    var tiles = new BitSet();
+    debt.tiles.addTo(tiles);
+    int mostLate = mostLateTiles(debt);
+    BitSet late = progress.lateTiles(tiles, debt.cut, flow.urgency(), mostLate + 1);
+    tiles.andNot(late);
+    if (late.cardinality() > mostLate
+        || ((!flow.urgency().isRecent() || isOverloaded())
+            && progress.awaitsOthers(tiles, debt.cut, flow.urgency()))) {
+      return false;
+    }
+    if (!late.isEmpty()) {
+      lateTiles.add(late, debt.cut, debt.cutAtNanos, debt.bytes);
+    }
+    return true;
+  }
+
+  /**
+   * Only recent rows go on without tiles. In a flood they wait for those that are nearly as quick,
+   * or the busiest would fall ever further behind.
+   */
+  private int mostLateTiles(Debt debt) {
+    long now = context.nowNanos();
+    if (!flow.urgency().isRecent()
+        || !lateTiles.hasRoom()
+        || now - debt.cutAtNanos < lagNanos / 2
+        || (isOverloaded()
+            && now - lateTiles.sinceNanos(debt.cutAtNanos) < TileProgress.LEAVE_BEHIND_NANOS)) {
+      return 0;
+    }
+    var owed = new BitSet();
+    addOwedTiles(owed);
+    return owed.cardinality() / LateTiles.ONE_IN;
   }
 
   /**
@@ -228,10 +276,7 @@ final class FlowQueue {
       standingNanos += (now - reviewedAtNanos) / 4;
     }
     reviewedAtNanos = now;
-    long mostNanos =
-        Math.min(
-            isOverloaded() ? MOST_WAIT_NANOS : Long.MAX_VALUE,
-            IN_TIME_NANOS - (long) commitNanos.get());
+    long mostNanos = IN_TIME_NANOS - (long) commitNanos.get();
     while (isWaiting() && now - first().sinceNanos > mostNanos) {
       giveUp(first().sender, replies);
     }

@@ -10,14 +10,15 @@ import io.gridfold.intake.IntakeMessage.MemberAsk;
 import io.gridfold.intake.IntakeMessage.Progress;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.map.Tile;
-import io.gridfold.ledger.map.TileSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 final class TileProgress {
-  private static final long LEAVE_BEHIND_NANOS = Tuning.SECONDS;
+  static final long LEAVE_BEHIND_NANOS = Tuning.SECONDS;
 
   private static final int RELAYED_ASKS = 4;
 
@@ -43,7 +44,7 @@ final class TileProgress {
     /** Since when it has been asked in vain. */
     @Nullable Long silentSinceNanos;
 
-    WriteBudget budget = new WriteBudget(0, 0, 0, false, false);
+    WriteBudget budget = WriteBudget.IDLE;
     boolean leftBehind;
     int unanswered;
 
@@ -151,27 +152,40 @@ final class TileProgress {
     return context.map().failApart(node, context.self());
   }
 
-  /** Whether all these tiles have applied a cut, and have room for more of this urgency. */
-  boolean hasApplied(TileSet tiles, long cut, Urgency urgency, boolean overloaded) {
-    var ids = new BitSet();
-    tiles.addTo(ids);
-    var lacking = new ArrayList<Holder>();
-    for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
+  /**
+   * Those of some tiles that have not applied a cut, or have no room for more of this urgency. It
+   * stops looking once it has so many.
+   */
+  BitSet lateTiles(BitSet tiles, long cut, Urgency urgency, int enough) {
+    var late = new BitSet();
+    int count = 0;
+    for (int id = tiles.nextSetBit(0); id >= 0 && count < enough; id = tiles.nextSetBit(id + 1)) {
       if (serving(id) instanceof Tile tile
-          && (!hasMajority(tile, cut, urgency, lacking)
-              || (urgency != Urgency.LIVE && awaitsCopy(id)))) {
-        return false;
+          && (!hasMajority(tile, cut, urgency, _ -> {})
+              || (!urgency.isRecent() && awaitsCopy(id)))) {
+        late.set(id);
+        count++;
       }
     }
-    return (urgency == Urgency.LIVE && !overloaded)
-        || lacking.stream().noneMatch(one -> isAwaited(one, cut));
+    return late;
+  }
+
+  /** Whether some replica lacks a cut that most of its tile's have, and is nearly as quick. */
+  boolean awaitsOthers(BitSet tiles, long cut, Urgency urgency) {
+    var lacking = new ArrayList<Holder>();
+    for (int id = tiles.nextSetBit(0); id >= 0; id = tiles.nextSetBit(id + 1)) {
+      if (serving(id) instanceof Tile tile) {
+        hasMajority(tile, cut, urgency, lacking::add);
+      }
+    }
+    return lacking.stream().anyMatch(one -> isAwaited(one, cut));
   }
 
   /**
    * Replicas that are down, or have yet to get the tile, have no say. Nor have those that are
    * catching up after a start, unless all are.
    */
-  private boolean hasMajority(Tile tile, long cut, Urgency urgency, List<Holder> lacking) {
+  private boolean hasMajority(Tile tile, long cut, Urgency urgency, Consumer<Holder> lacking) {
     var applied = new ArrayList<NodeId>(tile.replicas().size());
     int behind = 0;
     int catchingUp = 0;
@@ -186,7 +200,7 @@ final class TileProgress {
       } else {
         behind++;
         catchingUp += excuse == Progress.CATCHING_UP ? 1 : 0;
-        lacking.add(holder);
+        lacking.accept(holder);
       }
     }
     return behind == (applied.isEmpty() ? 0 : catchingUp)
@@ -194,28 +208,35 @@ final class TileProgress {
   }
 
   /**
-   * Whether one of these tiles wants such writes to come more slowly. For a live feed that takes
-   * most of its replicas, since queries can pass a single slow one over.
+   * The load that these tiles' nodes have for such writes. Live ones go by most of a tile's
+   * replicas, since queries can pass a single slow one over, and leave out the busiest tiles. All
+   * others go by the busiest node.
    */
-  boolean slows(TileSet tiles, Urgency urgency, boolean overloaded) {
-    var ids = new BitSet();
-    tiles.addTo(ids);
-    for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
-      List<NodeId> replicas = serving(id) instanceof Tile tile ? tile.replicas() : List.of();
-      int asking = 0;
-      for (NodeId node : replicas) {
-        if (holders.get(node) instanceof Holder holder
-            && holder.budget.slows(urgency, overloaded, context.tuning())
+  double load(BitSet tiles, Urgency urgency) {
+    double[] loads =
+        tiles.stream()
+            .mapToDouble(id -> serving(id) instanceof Tile tile ? load(tile, urgency) : -1)
+            .filter(load -> load >= 0)
+            .sorted()
+            .toArray();
+    int passedOver = urgency == Urgency.LIVE ? loads.length / LateTiles.ONE_IN : 0;
+    return loads.length == 0 ? 0 : loads[loads.length - 1 - passedOver];
+  }
+
+  private double load(Tile tile, Urgency urgency) {
+    double[] loads = new double[tile.replicas().size()];
+    Arrays.setAll(loads, i -> budgetOf(tile.replicas().get(i)).load(urgency));
+    Arrays.sort(loads);
+    int passedOver = urgency == Urgency.LIVE ? loads.length / 2 : 0;
+    return loads.length == 0 ? 0 : loads[loads.length - 1 - passedOver];
+  }
+
+  private WriteBudget budgetOf(NodeId node) {
+    return holders.get(node) instanceof Holder holder
             && !isSilent(holder)
-            && context.map().isUp(node)) {
-          asking++;
-        }
-      }
-      if (asking > (urgency == Urgency.LIVE ? replicas.size() / 2 : 0)) {
-        return true;
-      }
-    }
-    return false;
+            && context.map().isUp(node)
+        ? holder.budget
+        : WriteBudget.IDLE;
   }
 
   private boolean isSilent(Holder holder) {

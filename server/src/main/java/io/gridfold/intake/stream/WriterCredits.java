@@ -1,6 +1,7 @@
 package io.gridfold.intake.stream;
 
 import io.gridfold.admission.Flow;
+import io.gridfold.admission.Flow.Urgency;
 import io.gridfold.admission.WriteMemory;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
@@ -74,13 +75,19 @@ final class WriterCredits {
     FlowQueue queue = queues.get(ask.flow());
     CreditReply.Kind kind;
     if (queue == null || !queue.holds(sender)) {
-      kind = queue == null || queue.hasRoom() ? CreditReply.Kind.GRANTED : CreditReply.Kind.DENIED;
+      kind = hasRoom(ask.flow()) ? CreditReply.Kind.GRANTED : CreditReply.Kind.DENIED;
     } else if (queue.awaitsTiles()) {
       kind = CreditReply.Kind.HELD;
     } else {
       return;
     }
     replies.tell(sender, kind, queue != null && queue.isOverloaded());
+  }
+
+  /** Delayed writes have only the room that live ones leave. */
+  private boolean hasRoom(Flow flow) {
+    return (!(queues.get(flow) instanceof FlowQueue queue) || queue.hasRoom())
+        && (flow.urgency() != Urgency.DELAYED || hasRoom(new Flow(flow.dataset(), Urgency.LIVE)));
   }
 
   /** Gives a batch up if it still waits. */

@@ -104,9 +104,7 @@ public final class Aggregator {
 
   public void onTurnedAway() {
     turnedAwayCounter.accept(1);
-    loops
-        .load()
-        .onQueryRefused(gate.isOverloaded() || large.isOverloaded() || turnedLarge.isOverloaded());
+    loops.load().onQueryRefused();
   }
 
   /** The numbers of the shares for which an earlier copy of the read is still being computed. */

@@ -111,7 +111,7 @@ public final class Checkpointer {
    * their number holds up no live write.
    */
   double fill() {
-    return Math.max(1.2 * memoryFill(), Math.min(unfoldedFill(), WriteBudget.LIVE_ONLY_FILL));
+    return Math.max(1.2 * memoryFill(), Math.min(unfoldedFill(), WriteBudget.RECENT_ONLY_FILL));
   }
 
   /** Whether folding or sealing does not keep up with the writes. */
@@ -123,7 +123,7 @@ public final class Checkpointer {
     return (double) memoryBytes / (double) (shareBytes() - borrowedBytes);
   }
 
-  private double unfoldedFill() {
+  double unfoldedFill() {
     return (double) BYTES_AN_UNFOLDED_ROW * (unfoldedRows + unmeasuredRows) / shareBytes();
   }
 
@@ -133,7 +133,7 @@ public final class Checkpointer {
 
     choose(stores.isBuildingMuch(), running.isEmpty() && stores.needsCheckpoint());
     trimVersions(held);
-    if (unfoldedFill() >= WriteBudget.LIVE_ONLY_FILL) {
+    if (unfoldedFill() >= WriteBudget.RECENT_ONLY_FILL) {
       // Open tails would otherwise wait for the very rows that they keep out.
       held.forEach(replica -> follower(replica).store.foldTail());
     }

@@ -34,7 +34,17 @@ record Front(Rig rig, Hardware hardware, Size size) {
             rig.world().after(REFUSAL_NANOS, () -> reply.accept(refusal));
           } else {
             threads.spend(Cost.ROW_PARSED, rows);
-            rig.client().write(node, batch, new Hearing(reply));
+            long refusedAtNanos = rig.world().nowNanos() + REFUSAL_NANOS;
+            Consumer<Reply> held =
+                given -> {
+                  long leftNanos = refusedAtNanos - rig.world().nowNanos();
+                  if (given == Reply.OVERLOADED && leftNanos > 0) {
+                    rig.world().after(leftNanos, () -> reply.accept(given));
+                  } else {
+                    reply.accept(given);
+                  }
+                };
+            rig.client().write(node, batch, new Hearing(held));
           }
         });
   }

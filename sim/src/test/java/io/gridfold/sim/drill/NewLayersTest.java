@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.ClusterStatus.TileStatus;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
-import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.client.Rig;
@@ -217,9 +216,7 @@ class NewLayersTest {
   }
 
   @Test
-  @ExpectedToFail("rows a second")
   void andKeepUpWithItFromTheEighthSecondOn() {
-    // It shows in most seeds.
     for (long seed = 1; seed <= 10; seed++) {
       long rate = rateWhileCutsAreSlow(new World(seed), 3);
       assertTrue(rate > 75_000, () -> rate + " rows a second");
