@@ -66,6 +66,8 @@ public final class TaggedFeed {
   private boolean grown;
 
   private boolean stopped;
+  private long answeredCut;
+  private long exportedCut;
 
   /** Runs the world until the first tags are declared. */
   public TaggedFeed(Rig rig) {
@@ -195,6 +197,7 @@ public final class TaggedFeed {
         service -> service.aggregate(dataset.name(), parts),
         Answer::cut,
         answer -> {
+          answeredCut = Math.max(answeredCut, answer.cut());
           var batches = new BitSet();
           IntStream.range(0, witnessed)
               .filter(batch -> answer.totals().getLast().count(batch) > 0)
@@ -287,6 +290,15 @@ public final class TaggedFeed {
    * right.
    */
   public int check() {
+    Map<Reading, Labels> stored;
+    // A slow query may be answered meanwhile, at a cut that has a late write.
+    do {
+      stored = exportAll();
+    } while (exportedCut < answeredCut);
+    return oracle.check(stored);
+  }
+
+  private Map<Reading, Labels> exportAll() {
     var stored = new LinkedHashMap<Reading, Labels>();
     rig.insist(
         "the last export",
@@ -296,10 +308,14 @@ public final class TaggedFeed {
               .send(
                   Service::exportAll,
                   export -> export.catalog().cut(),
-                  export -> read(node, export, stored, outcome),
+                  export -> {
+                    exportedCut = export.catalog().cut();
+                    stored.clear();
+                    read(node, export, stored, outcome);
+                  },
                   () -> {});
         });
-    return oracle.check(stored);
+    return stored;
   }
 
   private void read(Member node, Export export, Map<Reading, Labels> stored, Outcome outcome) {
