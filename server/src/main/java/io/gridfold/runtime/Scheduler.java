@@ -43,14 +43,6 @@ public final class Scheduler {
     }
   }
 
-  /**
-   * Puts the optimising compiler behind the queries, for good. That is for a node whose code is
-   * quick enough already: a cold one would stay cold for as long as it is overloaded.
-   */
-  public void putCompilerLast() {
-    pools.io.execute(() -> Nice.set("C2 Compiler", SharePolicy.LAST_NICE));
-  }
-
   /** The loops for clients' connections. They never search, and have the feed's priority. */
   public EventLoopGroup connections() {
     return sockets;

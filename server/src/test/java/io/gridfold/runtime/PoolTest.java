@@ -16,14 +16,10 @@ class PoolTest {
   }
 
   @Test
-  void threadsAreMadeNicerByTheirNames() throws Exception {
-    var meters = new PrometheusMeters();
-    var chosen = new Pool("chosen", 1, () -> {}, meters);
-    var other = new Pool("other", 1, () -> {}, meters);
-    int before = niceOn(chosen);
-    Nice.set("chosen", 19);
-    assertEquals(19, niceOn(chosen));
-    assertEquals(before, niceOn(other));
+  void aThreadNeverGetsLessNice() throws Exception {
+    var pool = new Pool("patient", 1, () -> Nice.set(19), new PrometheusMeters());
+    pool.execute(() -> Nice.set(5));
+    assertEquals(19, niceOn(pool));
   }
 
   @Test

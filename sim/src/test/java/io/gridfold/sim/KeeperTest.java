@@ -5,6 +5,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.node.Node;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.sim.check.Dataset;
@@ -115,7 +116,7 @@ class KeeperTest {
   }
 
   @Test
-  void aNodeThatComesBackLoadsItsRecentSlabsBeforeAnyQuery() {
+  void aNodeThatWarmsUpLoadsItsRecentSlabsBeforeAnyQuery() {
     scene =
         new Scene(
             1,
@@ -127,10 +128,10 @@ class KeeperTest {
     scene.feed(scene.nodes().getFirst(), 8 * SECONDS);
     assertEquals(0, scene.world.meters().count("gridfold_slab_loads_total"));
 
+    scene.nodes().getLast().prepareWith(Node::beginWarmUp);
     scene.nodes().getLast().host().crash();
     scene.world.runFor(5 * SECONDS);
     assertTrue(scene.world.meters().count("gridfold_slab_loads_total") > 0);
-    scene.finish();
   }
 
   /** The nodes that a client is told to ask. */

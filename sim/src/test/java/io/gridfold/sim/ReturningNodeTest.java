@@ -97,6 +97,18 @@ class ReturningNodeTest {
     assertEquals(BURST, answeredOfABurst(member));
   }
 
+  @Test
+  void theClusterOutlivesAPeerThatStopsWhileItWarmsUp() {
+    restartCold(List.of(member));
+    scene.rig.cluster().holdDown(scene.nodes().getFirst());
+    scene.nodes().getFirst().host().crash();
+
+    scene.write(scene.nodes().get(1), scene.newReadings(10));
+    scene.ask(scene.nodes().get(1));
+    assertEquals(BURST, answeredOfABurst(member));
+    assertTrue(scene.rig.history().check().exact() > 0);
+  }
+
   private void restartCold(List<Member> members) {
     for (Member one : members) {
       one.prepareWith(node -> {

@@ -19,8 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Has a process's code compiled before clients need it. A {@link StandIn} takes a {@link
  * MadeUpLoad} on the cores that the real node leaves, until the compilers have little left to do.
- * Real clients' work counts too, so a node that is busy already does not wait for the stand-in. See
- * journal/ready-means-warm.md.
+ * See journal/ready-means-warm.md.
  */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);

@@ -70,6 +70,7 @@ public final class Tiles {
   private final Follower.Host host;
   private final LongConsumer damageCounter;
   private final SliceInbox inbox;
+  private boolean loadsEarly;
   private long seenCut;
   private long seenMapCut;
   private long rankedAt;
@@ -117,6 +118,13 @@ public final class Tiles {
 
   public Checkpointer checkpointer() {
     return checkpointer;
+  }
+
+  /**
+   * From now on a replica's recent slabs are loaded as it is opened, and not at its first query.
+   */
+  public void loadEarly() {
+    loadsEarly = true;
   }
 
   /** For drills: new rows stay in the tails for a while. */
@@ -325,9 +333,11 @@ public final class Tiles {
     }
     store.retain(replica.kept);
     rank(replica);
-    // Asking has those times loaded, so that the first queries need not search the files.
-    long fromMillis = context.env().wallClock().millis() - USUAL_REACH_MILLIS;
-    var _ = store.current().isPastItsIndex(Box.ALL.during(fromMillis, Box.FOREVER));
+    if (loadsEarly) {
+      // Asking has those times loaded.
+      long fromMillis = context.env().wallClock().millis() - USUAL_REACH_MILLIS;
+      var _ = store.current().isPastItsIndex(Box.ALL.during(fromMillis, Box.FOREVER));
+    }
     if (context.cuts().lastTouch(replica.id()) > baseCut) {
       for (CutLog.Cut cut : context.cuts().after(baseCut)) {
         cut.chunks().stream()
