@@ -72,7 +72,7 @@ public final class SlabOracle {
 
   /** One has room for everything, and one for a cell or two. */
   private static final List<FilterCache> CACHES =
-      List.of(new FilterCache(32 << 20), new FilterCache(6_000));
+      List.of(new FilterCache(32 << 20, _ -> {}), new FilterCache(6_000, _ -> {}));
 
   private final List<Row> rows;
   private final Set<Row> set;

@@ -31,6 +31,7 @@ class TagsUnderFaultsTest {
           throw new AssertionError("seed " + seed, failure);
         });
     assertTrue(sweep.counts().get("checked answers").total() > 10L * SEEDS);
+    assertTrue(sweep.counts().get("gridfold_filter_totals_total").seeds() > SEEDS / 2);
     assertTrue(sweep.counts().get("gridfold_tile_splits_total").seeds() > SEEDS / 8);
   }
 

@@ -1,5 +1,6 @@
 package io.gridfold.hot.slab;
 
+import java.util.function.LongConsumer;
 import io.gridfold.region.Digest;
 import java.util.Comparator;
 import java.util.List;
@@ -17,11 +18,14 @@ public final class FilterCache {
   private static final int IDLE_TRIMS = 90;
 
   private final Map<FilterTotals.Key, FilterTotals> kept = new ConcurrentHashMap<>();
+  private final LongConsumer counter;
   private volatile long mostBytes;
   private volatile long bytes;
   private volatile long trims;
 
-  public FilterCache(long mostBytes) {
+  /** The counter hears of each array of totals that is begun. */
+  public FilterCache(long mostBytes, LongConsumer counter) {
+    this.counter = counter;
     this.mostBytes = mostBytes;
   }
 
@@ -66,6 +70,7 @@ public final class FilterCache {
       }
       totals.bytes += more;
       bytes += more;
+      counter.accept(1);
       return true;
     }
   }
