@@ -32,7 +32,7 @@ Each `where` had a random quarter of the circle and a class. Figures are the pro
 11,500 road segments, each with its own arc, took 0.5 to 0.9 s, and 0.6 to 1.7 s without.
 
 **The aim of 2,000 such queries a second at a p99 of 50 ms was not run, and a city's box misses it even alone.** A `where` reads every row. A prototype with tags of 5 bits and totals for each cell, minute and combination took 2 ms for a city,
-but any arc needs 361 sets of totals. Next to try: let `RangeTotals` remember repeated filters of tags, and test both parts of a code in one pass.
+but any arc needs 361 sets of totals. [Filters as boxes](filters-as-boxes.md) took it from there.
 
 Without tags, the commits before and after were compared twice. `RegionBench`'s plain boxes, both builds at once on each of three cores, took 69, 77 and 82 µs before, and 81, 59 and 68 after.
 Freshly started nodes, alternately, took 882, 802 and 914 µs for a plain query before, and 1,036, 1,122 and 980 after; for `min_value`, which ran next, 504, 516 and 430, against 526, 546 and 394.

@@ -123,7 +123,11 @@ public final class HotMemory {
             meters.counter(
                 "gridfold_run_slabs_total", "Segments that were given a slab in memory"));
     runs = new RunIndexes(this);
-    filters = new FilterCache(mostHeapBytes / FILTERS_ONE_IN, meters.counter("gridfold_filter_totals_total", "Cells that were given totals for a filter"));
+    filters =
+        new FilterCache(
+            mostHeapBytes / FILTERS_ONE_IN,
+            meters.counter(
+                "gridfold_filter_totals_total", "Cells that were given totals for a filter"));
   }
 
   void onSplits(int splits) {

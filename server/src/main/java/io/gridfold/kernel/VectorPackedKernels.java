@@ -6,7 +6,6 @@ import static io.gridfold.kernel.Packed.ORDER;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.GE;
-import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.I2L;
 import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
@@ -27,7 +26,8 @@ import jdk.incubator.vector.VectorSpecies;
  * lines. Those of over 32 bits are left to the scalar form.
  *
  * <p>No method takes or returns a vector, since a call that is not inlined would box it. That is
- * why the loops repeat each other.
+ * why the loops repeat each other. The compiler would broadcast a number again in each turn of a
+ * loop, so the busiest loops load their constants, or add them to a zero that they have loaded.
  */
 final class VectorPackedKernels implements PackedKernels {
   private static final VectorSpecies<Integer> INTS = Species.INTS;
@@ -151,8 +151,10 @@ final class VectorPackedKernels implements PackedKernels {
     IntVector maxes = none;
     ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
     IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
-    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
-    int count = 0;
+    IntVector mask = IntVector.fromArray(INTS, MASKS, LANES * width);
+    IntVector zero = IntVector.fromArray(INTS, MASKS, 0);
+    IntVector one = IntVector.fromArray(INTS, MASKS, LANES);
+    IntVector counts = none;
     for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
       int from = (int) scans[at + FROM];
       int until = (int) scans[at + UNTIL];
@@ -162,13 +164,12 @@ final class VectorPackedKernels implements PackedKernels {
       ByteVector firstPicks =
           ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * firstWidth);
       IntVector firstShifts = IntVector.fromArray(INTS, SHIFTS, LANES * firstWidth);
-      IntVector firstMask = IntVector.broadcast(INTS, (int) Packed.mask(firstWidth));
-      IntVector firstLeast =
-          IntVector.broadcast(INTS, (int) scans[at + FIRST_FILTER + LEAST] ^ SIGN);
-      IntVector firstMore = IntVector.broadcast(INTS, (int) scans[at + FIRST_FILTER + MORE] ^ SIGN);
-      IntVector length = IntVector.broadcast(INTS, (until - from) ^ SIGN);
+      IntVector firstMask = IntVector.fromArray(INTS, MASKS, LANES * firstWidth);
+      IntVector firstLeast = zero.add((int) scans[at + FIRST_FILTER + LEAST] ^ SIGN);
+      IntVector firstMore = zero.add((int) scans[at + FIRST_FILTER + MORE] ^ SIGN);
+      IntVector last = zero.add((until - from - 1) ^ SIGN);
       IntVector ranks = IntVector.fromArray(INTS, INT_LANES, 0).sub(from & (ALIGNED_ROWS - 1));
-      for (long row = from & -ALIGNED_ROWS; row < until; row += LANES) {
+      for (long row = from & -ALIGNED_ROWS; row < until && from < until; row += LANES) {
         ByteVector raw =
             width > Short.SIZE
                 ? ByteVector.fromMemorySegment(BYTES, ALL, numbers, ORDER)
@@ -183,13 +184,15 @@ final class VectorPackedKernels implements PackedKernels {
                 .reinterpretAsInts()
                 .lanewise(LSHR, firstShifts)
                 .and(firstMask);
-        VectorMask<Integer> in = ranks.lt(length).and(first.sub(firstLeast).compare(LE, firstMore));
-        IntVector taken = none.blend(number, in);
+        VectorMask<Integer> out = last.lt(ranks).or(firstMore.lt(first.sub(firstLeast)));
+        IntVector taken = number.blend(none, out);
         sums = sums.add(taken);
-        highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
-        mins = mins.min(most.blend(number, in));
+        if (width > Short.SIZE) {
+          highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
+        }
+        mins = mins.min(number.blend(most, out));
         maxes = maxes.max(taken);
-        count += in.trueCount();
+        counts = counts.add(one.blend(none, out));
         ranks = ranks.add(LANES);
         firsts += (long) STRIDE * firstWidth;
         numbers += (long) STRIDE * width;
@@ -198,7 +201,7 @@ final class VectorPackedKernels implements PackedKernels {
     long sum = join(sums.reduceLanes(ADD), highs.reduceLanes(ADD));
     ScalarPackedKernels.put(
         totals,
-        count,
+        counts.reduceLanes(ADD),
         sum,
         0,
         mins.reduceLanes(VectorOperators.MIN),
@@ -215,8 +218,10 @@ final class VectorPackedKernels implements PackedKernels {
     IntVector maxes = none;
     ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
     IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
-    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
-    int count = 0;
+    IntVector mask = IntVector.fromArray(INTS, MASKS, LANES * width);
+    IntVector zero = IntVector.fromArray(INTS, MASKS, 0);
+    IntVector one = IntVector.fromArray(INTS, MASKS, LANES);
+    IntVector counts = none;
     for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
       int from = (int) scans[at + FROM];
       int until = (int) scans[at + UNTIL];
@@ -226,23 +231,20 @@ final class VectorPackedKernels implements PackedKernels {
       ByteVector firstPicks =
           ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * firstWidth);
       IntVector firstShifts = IntVector.fromArray(INTS, SHIFTS, LANES * firstWidth);
-      IntVector firstMask = IntVector.broadcast(INTS, (int) Packed.mask(firstWidth));
-      IntVector firstLeast =
-          IntVector.broadcast(INTS, (int) scans[at + FIRST_FILTER + LEAST] ^ SIGN);
-      IntVector firstMore = IntVector.broadcast(INTS, (int) scans[at + FIRST_FILTER + MORE] ^ SIGN);
+      IntVector firstMask = IntVector.fromArray(INTS, MASKS, LANES * firstWidth);
+      IntVector firstLeast = zero.add((int) scans[at + FIRST_FILTER + LEAST] ^ SIGN);
+      IntVector firstMore = zero.add((int) scans[at + FIRST_FILTER + MORE] ^ SIGN);
       int secondWidth = Packed.widthOf(scans[at + SECOND_FILTER + COLUMN]);
       long seconds = Packed.address(scans[at + SECOND_FILTER + COLUMN], from & -ALIGNED_ROWS);
       ByteVector secondPicks =
           ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * secondWidth);
       IntVector secondShifts = IntVector.fromArray(INTS, SHIFTS, LANES * secondWidth);
-      IntVector secondMask = IntVector.broadcast(INTS, (int) Packed.mask(secondWidth));
-      IntVector secondLeast =
-          IntVector.broadcast(INTS, (int) scans[at + SECOND_FILTER + LEAST] ^ SIGN);
-      IntVector secondMore =
-          IntVector.broadcast(INTS, (int) scans[at + SECOND_FILTER + MORE] ^ SIGN);
-      IntVector length = IntVector.broadcast(INTS, (until - from) ^ SIGN);
+      IntVector secondMask = IntVector.fromArray(INTS, MASKS, LANES * secondWidth);
+      IntVector secondLeast = zero.add((int) scans[at + SECOND_FILTER + LEAST] ^ SIGN);
+      IntVector secondMore = zero.add((int) scans[at + SECOND_FILTER + MORE] ^ SIGN);
+      IntVector last = zero.add((until - from - 1) ^ SIGN);
       IntVector ranks = IntVector.fromArray(INTS, INT_LANES, 0).sub(from & (ALIGNED_ROWS - 1));
-      for (long row = from & -ALIGNED_ROWS; row < until; row += LANES) {
+      for (long row = from & -ALIGNED_ROWS; row < until && from < until; row += LANES) {
         IntVector number =
             picks
                 .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, numbers, ORDER))
@@ -261,17 +263,18 @@ final class VectorPackedKernels implements PackedKernels {
                 .reinterpretAsInts()
                 .lanewise(LSHR, secondShifts)
                 .and(secondMask);
-        VectorMask<Integer> in =
-            ranks
-                .lt(length)
-                .and(first.sub(firstLeast).compare(LE, firstMore))
-                .and(second.sub(secondLeast).compare(LE, secondMore));
-        IntVector taken = none.blend(number, in);
+        VectorMask<Integer> out =
+            last.lt(ranks)
+                .or(firstMore.lt(first.sub(firstLeast)))
+                .or(secondMore.lt(second.sub(secondLeast)));
+        IntVector taken = number.blend(none, out);
         sums = sums.add(taken);
-        highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
-        mins = mins.min(most.blend(number, in));
+        if (width > Short.SIZE) {
+          highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
+        }
+        mins = mins.min(number.blend(most, out));
         maxes = maxes.max(taken);
-        count += in.trueCount();
+        counts = counts.add(one.blend(none, out));
         ranks = ranks.add(LANES);
         firsts += (long) STRIDE * firstWidth;
         seconds += (long) STRIDE * secondWidth;
@@ -281,7 +284,7 @@ final class VectorPackedKernels implements PackedKernels {
     long sum = join(sums.reduceLanes(ADD), highs.reduceLanes(ADD));
     ScalarPackedKernels.put(
         totals,
-        count,
+        counts.reduceLanes(ADD),
         sum,
         0,
         mins.reduceLanes(VectorOperators.MIN),
@@ -333,7 +336,6 @@ final class VectorPackedKernels implements PackedKernels {
     IntVector low = IntVector.fromArray(INTS, MASKS, LANES * width);
     IntVector high = low.lanewise(LSHL, Short.SIZE);
     IntVector gap = IntVector.broadcast(INTS, Short.SIZE - width);
-    // Each is added to, which keeps the compiler from broadcasting it again in the loop.
     ShortVector zero = ShortVector.fromArray(SHORTS, NO_SHORTS, 0);
     ShortVector leastNumber = zero.add((short) (least ^ Short.MIN_VALUE));
     ShortVector numberCount = zero.add((short) ((most - least + 1) ^ Short.MIN_VALUE));
@@ -421,13 +423,14 @@ final class VectorPackedKernels implements PackedKernels {
     IntVector maxes = none;
     ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
     IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
-    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
-    IntVector least = IntVector.broadcast(INTS, leastNumber ^ SIGN);
-    IntVector more = IntVector.broadcast(INTS, (mostNumber - leastNumber) ^ SIGN);
+    IntVector mask = IntVector.fromArray(INTS, MASKS, LANES * width);
+    IntVector zero = IntVector.fromArray(INTS, MASKS, 0);
+    IntVector least = zero.add(leastNumber ^ SIGN);
+    IntVector more = zero.add((mostNumber - leastNumber) ^ SIGN);
     IntVector firstTags = IntVector.fromArray(INTS, bits, 0);
     IntVector laterTags = IntVector.fromArray(INTS, bits, TagSet.LOW_INTS - LANES);
     IntVector highTags = IntVector.fromArray(INTS, bits, TagSet.LOW_INTS);
-    int count = 0;
+    IntVector counts = none;
     for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
       int from = (int) scans[at + FROM];
       int until = (int) scans[at + UNTIL];
@@ -436,31 +439,28 @@ final class VectorPackedKernels implements PackedKernels {
       long tags = Packed.address(scans[at + TAGS], from & -ALIGNED_ROWS);
       ByteVector tagPicks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * tagWidth);
       IntVector tagShifts = IntVector.fromArray(INTS, SHIFTS, LANES * tagWidth);
-      IntVector tagMask = IntVector.broadcast(INTS, (int) Packed.mask(tagWidth));
+      IntVector tagMask = IntVector.fromArray(INTS, MASKS, LANES * tagWidth);
       long firstColumn = filters < 1 ? 0 : scans[at + FIRST_FILTER + COLUMN];
       int firstWidth = Packed.widthOf(firstColumn);
       long firsts = Packed.address(firstColumn, from & -ALIGNED_ROWS);
       ByteVector firstPicks =
           ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * firstWidth);
       IntVector firstShifts = IntVector.fromArray(INTS, SHIFTS, LANES * firstWidth);
-      IntVector firstMask = IntVector.broadcast(INTS, (int) Packed.mask(firstWidth));
-      IntVector firstLeast =
-          IntVector.broadcast(INTS, (int) scans[at + FIRST_FILTER + LEAST] ^ SIGN);
-      IntVector firstMore = IntVector.broadcast(INTS, (int) scans[at + FIRST_FILTER + MORE] ^ SIGN);
+      IntVector firstMask = IntVector.fromArray(INTS, MASKS, LANES * firstWidth);
+      IntVector firstLeast = zero.add((int) scans[at + FIRST_FILTER + LEAST] ^ SIGN);
+      IntVector firstMore = zero.add((int) scans[at + FIRST_FILTER + MORE] ^ SIGN);
       long secondColumn = filters < 2 ? 0 : scans[at + SECOND_FILTER + COLUMN];
       int secondWidth = Packed.widthOf(secondColumn);
       long seconds = Packed.address(secondColumn, from & -ALIGNED_ROWS);
       ByteVector secondPicks =
           ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * secondWidth);
       IntVector secondShifts = IntVector.fromArray(INTS, SHIFTS, LANES * secondWidth);
-      IntVector secondMask = IntVector.broadcast(INTS, (int) Packed.mask(secondWidth));
-      IntVector secondLeast =
-          IntVector.broadcast(INTS, (int) scans[at + SECOND_FILTER + LEAST] ^ SIGN);
-      IntVector secondMore =
-          IntVector.broadcast(INTS, (int) scans[at + SECOND_FILTER + MORE] ^ SIGN);
-      IntVector length = IntVector.broadcast(INTS, (until - from) ^ SIGN);
+      IntVector secondMask = IntVector.fromArray(INTS, MASKS, LANES * secondWidth);
+      IntVector secondLeast = zero.add((int) scans[at + SECOND_FILTER + LEAST] ^ SIGN);
+      IntVector secondMore = zero.add((int) scans[at + SECOND_FILTER + MORE] ^ SIGN);
+      IntVector last = zero.add((until - from - 1) ^ SIGN);
       IntVector ranks = IntVector.fromArray(INTS, INT_LANES, 0).sub(from & (ALIGNED_ROWS - 1));
-      for (long row = from & -ALIGNED_ROWS; row < until; row += LANES) {
+      for (long row = from & -ALIGNED_ROWS; row < until && from < until; row += LANES) {
         IntVector number =
             picks
                 .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, numbers, ORDER))
@@ -477,7 +477,7 @@ final class VectorPackedKernels implements PackedKernels {
         IntVector high = tag.lanewise(LSHR, TagSet.LOW_BITS);
         IntVector verdicts =
             word.selectFrom(firstTags)
-                .blend(word.selectFrom(laterTags), word.and(TagSet.LOW_INTS / 2).compare(GT, none))
+                .blend(word.selectFrom(laterTags), none.lt(word.and(TagSet.LOW_INTS / 2)))
                 .lanewise(LSHR, tag)
                 .and(high.lanewise(LSHR, 5).selectFrom(highTags).lanewise(LSHR, high))
                 .and(1);
@@ -488,7 +488,7 @@ final class VectorPackedKernels implements PackedKernels {
                   .reinterpretAsInts()
                   .lanewise(LSHR, firstShifts)
                   .and(firstMask);
-          verdicts = verdicts.blend(none, first.sub(firstLeast).compare(GT, firstMore));
+          verdicts = verdicts.blend(none, firstMore.lt(first.sub(firstLeast)));
         }
         if (filters > 1) {
           IntVector second =
@@ -497,19 +497,17 @@ final class VectorPackedKernels implements PackedKernels {
                   .reinterpretAsInts()
                   .lanewise(LSHR, secondShifts)
                   .and(secondMask);
-          verdicts = verdicts.blend(none, second.sub(secondLeast).compare(GT, secondMore));
+          verdicts = verdicts.blend(none, secondMore.lt(second.sub(secondLeast)));
         }
-        VectorMask<Integer> in =
-            ranks
-                .lt(length)
-                .and(verdicts.compare(GT, none))
-                .and(number.sub(least).compare(LE, more));
-        IntVector taken = none.blend(number, in);
+        verdicts = verdicts.blend(none, last.lt(ranks).or(more.lt(number.sub(least))));
+        IntVector taken = number.and(zero.sub(verdicts));
         sums = sums.add(taken);
-        highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
-        mins = mins.min(most.blend(number, in));
+        if (width > Short.SIZE) {
+          highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
+        }
+        mins = mins.min(most.blend(number, none.lt(verdicts)));
         maxes = maxes.max(taken);
-        count += in.trueCount();
+        counts = counts.add(verdicts);
         ranks = ranks.add(LANES);
         firsts += (long) STRIDE * firstWidth;
         seconds += (long) STRIDE * secondWidth;
@@ -520,7 +518,7 @@ final class VectorPackedKernels implements PackedKernels {
     long sum = join(sums.reduceLanes(ADD), highs.reduceLanes(ADD));
     ScalarPackedKernels.put(
         totals,
-        count,
+        counts.reduceLanes(ADD),
         sum,
         0,
         mins.reduceLanes(VectorOperators.MIN),

@@ -9,6 +9,7 @@ import java.lang.foreign.ValueLayout;
  */
 public final class CacheLines {
   private static final int MOST_RUNS = 1_024;
+  private static final int START_BYTES = 4 * Memory.LINE_BYTES;
 
   /** Where each run's first line begins, and where its bytes end. */
   private final long[] runs = new long[2 * MOST_RUNS];
@@ -54,6 +55,16 @@ public final class CacheLines {
     want(
         Packed.address(column, from & -Packed.ALIGNED_ROWS),
         Packed.loadedUntil(column, from, until));
+  }
+
+  /**
+   * The same for a range that a kernel will read once, from its start. The processor fetches the
+   * rest of that by itself while the kernel works. See journal/the-start-of-each-column.md.
+   */
+  public void wantStart(long column, int from, int until) {
+    long start = Packed.address(column, from & -Packed.ALIGNED_ROWS);
+    long end = Packed.loadedUntil(column, from, until);
+    want(start, space.isFile() ? end : Math.min(end, start + START_BYTES));
   }
 
   public void fetch() {

@@ -1,11 +1,11 @@
 package io.gridfold.hot.slab;
 
-import java.util.function.LongConsumer;
 import io.gridfold.region.Digest;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
