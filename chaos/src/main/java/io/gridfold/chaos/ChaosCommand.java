@@ -58,6 +58,11 @@ public final class ChaosCommand implements Callable<Integer> {
   int backupSeconds = 20;
 
   @Option(
+      names = "--erasures",
+      description = "Also erase drivers, and lift some of those erasures.")
+  boolean erases;
+
+  @Option(
       names = "--dir",
       description = "A new folder for the record, logs and data; by default a temporary one.")
   @Nullable Path dir;
@@ -98,7 +103,7 @@ public final class ChaosCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     out.printf("seed %d, recording to %s%n", seed, record);
     out.flush();
-    var rates = new Workload.Rates(readings, queries, crowdSeconds, backupSeconds);
+    var rates = new Workload.Rates(readings, queries, crowdSeconds, backupSeconds, erases);
     String launcher = Objects.requireNonNull(System.getProperty("gridfold.launcher"));
     var setting =
         new Run.Setting(

@@ -63,6 +63,7 @@ public final class Checker {
       }
     }
     checkDatasets(order);
+    ErasureCheck.check(events, verdict);
     long explained = verdict.counted(DatasetCheck.EXPLAINED);
     long undecided = verdict.counted(DatasetCheck.UNDECIDED);
     verdict.check(

@@ -85,6 +85,16 @@ public sealed interface Event {
     }
   }
 
+  /** One attempt to write a row with this number for each of some drivers, who may be erased. */
+  record ErasableWrite(Call call, int number, List<Integer> drivers, int erased, long earliestCut)
+      implements Event {}
+
+  /** An export of those rows, with each driver's numbers. */
+  record ErasableRead(Call call, Map<Integer, List<Integer>> values) implements Event {}
+
+  /** A driver's erasure after the run. A cut that it has not had is the highest number. */
+  record Erasure(int driver, long cut, long dropCut, long liftedCut) implements Event {}
+
   /** A step of the nemesis. */
   record Fault(long atMicros, String text) implements Event {}
 

@@ -133,7 +133,7 @@ public final class Api implements AutoCloseable {
           .firstValueAsLong(ADMIN_CUT)
           .ifPresent(seen -> adminCut.accumulateAndGet(seen, Math::max));
       try (var body = new WatchedStream(response.body(), STREAM_PATIENCE)) {
-        if (response.statusCode() == 200) {
+        if (response.statusCode() == 200 || response.statusCode() == 202) {
           cut = reader.read(response, body);
         } else {
           error = new String(body.readAllBytes(), UTF_8);

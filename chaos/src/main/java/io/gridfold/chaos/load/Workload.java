@@ -38,7 +38,11 @@ public final class Workload {
    * none.
    */
   public record Rates(
-      int readingsPerSecond, int queriesPerSecond, int crowdSeconds, int backupSeconds) {}
+      int readingsPerSecond,
+      int queriesPerSecond,
+      int crowdSeconds,
+      int backupSeconds,
+      boolean erases) {}
 
   private final History history;
   private final Targets targets;
@@ -49,12 +53,14 @@ public final class Workload {
   private final Backups backups;
   private final Questions questions;
   private final HeatMaps heatMaps;
+  private final ErasedClients erased;
   private final SplittableRandom seeds;
   private final ExecutorService tasks = Executors.newVirtualThreadPerTaskExecutor();
   private final Phaser running = new Phaser(1);
   private final AtomicInteger doomed = new AtomicInteger();
   private volatile Tour tour;
   private volatile boolean stopped;
+  private boolean erases;
 
   public Workload(Api api, Targets targets, History history, Backups backups) {
     long seed = history.start().seed();
@@ -68,6 +74,7 @@ public final class Workload {
     this.backups = backups;
     questions = new Questions(fleet, seed);
     heatMaps = new HeatMaps(api, history, fleet);
+    erased = new ErasedClients(api, history);
     tour = new Tour(fleet, seed, 0, 0);
     seeds = new SplittableRandom(~seed);
   }
@@ -136,6 +143,12 @@ public final class Workload {
         4,
         (node, random) -> cars.ask(node, TRAFFIC, questions.cityBox(crowd(), random), random));
     onAnyNode("car query", 1, 4, (node, random) -> cars.ask(node, AWKWARD, Box.WORLD, random));
+    erases = rates.erases();
+    if (erases) {
+      onAnyNode("erasable rows", 4, 8, (node, _) -> erased.write(node));
+      onAnyNode("erasable export", 2, 2, (node, _) -> erased.export(node));
+      onAnyNode("erasure", 1, 1, (node, _) -> erased.step(node));
+    }
   }
 
   /** Waits for every request to end. */
@@ -148,6 +161,9 @@ public final class Workload {
   public void readBack() {
     new ReadBack(readers, history, Promise.SAVED_DATA_IS_NEVER_LOST)
         .fromCluster(targets, writers.datasets());
+    if (erases) {
+      erased.readBack(targets);
+    }
   }
 
   /**

@@ -73,7 +73,8 @@ public record ClientWarmUp(Path launcher, int port, Workload.Rates planned) {
             Math.max(LEAST_READINGS, planned.readingsPerSecond() / 4),
             Math.max(LEAST_QUERIES, planned.queriesPerSecond() / 4),
             5,
-            0)
-        : new Workload.Rates(LEAST_READINGS, LEAST_QUERIES, 5, 0);
+            0,
+            false)
+        : new Workload.Rates(LEAST_READINGS, LEAST_QUERIES, 5, 0, false);
   }
 }
