@@ -133,9 +133,13 @@ final class ErasuresTest {
   @ParameterizedTest
   @ValueSource(longs = {256, 1 << 20})
   void atTheVeryCutThatSaysDoneNoFileHasTheId(long logFileBytes) {
-    start(1, Settings.tiny().with("logFileBytes", logFileBytes), 3);
+    start(1, Settings.tiny().with("logFileBytes", logFileBytes).with("checkpointNanos", 3 * SECONDS), 3);
     erase("driver-0", DRIVER);
-    feedUntilDone("driver-0");
+    // The drop hurries no checkpoint of this other dataset, so its chunks keep the buffer's files.
+    for (int i = 0; i < 3_000 && !feed.isDone("driver-0"); i++) {
+      scene.write(running(), List.of(new Reading("other", scene.world.nowMillis(), i, i, i)));
+    }
+    assertTrue(feed.isDone("driver-0"));
     scene.nodes().forEach(feed::searchFiles);
     write(first);
     scene.nodes().forEach(feed::searchFiles);
@@ -161,10 +165,12 @@ final class ErasuresTest {
             }
           });
       feed.write(deaf, own, false, Outcome.IGNORE);
+      ErasureOracle.Write write = feed.oracle.lastWrite();
       scene.world.runFor(50 * MILLIS);
       scene.swallow((_, _) -> false);
       feedUntilDone("rule");
       scene.world.runFor(SECONDS);
+      assertEquals(lifts ? 0 : own.size(), write.reply.erased());
       check();
     }
   }
@@ -292,7 +298,11 @@ final class ErasuresTest {
     assertTrue(
         expected.removeIf(one -> CAR.matches(one) && first.indexOf(one) >= first.size() / 2));
     assertEquals(expected, recovered());
-    scene.world.runFor(5 * SECONDS);
+    // Until only the tiles have the corrections.
+    for (int i = 0; i < 40; i++) {
+      write(feed.newReadings(20));
+      scene.world.runFor(250 * MILLIS);
+    }
     assertEquals(expected, recovered());
   }
 

@@ -2,6 +2,7 @@ package io.gridfold.cli.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.data.Samples;
@@ -254,6 +255,18 @@ class KafkaDatasetsIT extends KafkaFixture {
     assertEquals(100, committed(group("turned")));
     assertEquals(1, ingest.exitValue());
     assertTrue(log("turned").contains("--time-unit"));
+  }
+
+  @Test
+  void aFeedThatIsWhollyErasedIsCommittedAndLeavesNoDeadLetter() throws Exception {
+    Process ingest = followAfterGoodRecords("erased");
+    String rule = "--to=2025-01-01T00:00:00Z";
+    Gridfold.run("erase", "erased", "case", "--sensor=car-0", rule, "--yes", "--url", live.url(0)).succeeded();
+    send("erased", Collections.nCopies(10_000, Samples.json(500).getBytes(UTF_8)));
+    Gridfold.await("its end", () -> !ingest.isAlive() || committed(group("erased")) == 10_100);
+    assertTrue(ingest.isAlive(), log("erased"));
+    assertTrue(live.totals(0, "erased").get("max").asInt() < 500);
+    assertFalse(Files.exists(dir.resolve("gridfold-erased.rejected.ndjson")));
   }
 
   @Test
