@@ -58,7 +58,7 @@ record ErasureEndpoints(Service service, AdminEndpoints admin) {
           }
           admin.await(
               exchange,
-              "erase " + id + " from dataset " + dataset,
+              "begin the erasure " + id + " of dataset " + dataset,
               AdminCutHeader.changesFor(exchange, service).erase(dataset, id, rule),
               "-X PUT $URL/v1/datasets/%s/erasures/%s -d \"$BODY\"".formatted(dataset, id),
               _ -> replyState(exchange, dataset, id, HttpResponseStatus.ACCEPTED));
