@@ -1,6 +1,6 @@
 # Erasing readings: set them apart, then drop them at one cut
 
-**This is a design. Nothing of it is built or measured.** Its costs are reasoned from measured ones, which are named.
+The options were weighed on paper, from measured costs that are named. Only C was built. What is measured of it is [at the end](#what-was-measured).
 
 ## The problem
 
@@ -44,47 +44,48 @@ which replicas already do when they like. So divide the work in two: a slow part
 ### The ledger
 
 An erasure has its rule and up to four cuts: `cut`, `drop_cut`, `done_cut` and `lifted_cut`. Each is written once. A dataset has one **pass** at a time, which takes all the erasures that were pending when it began.
-Later ones wait for the next, so a month's demands share one.
+Later ones wait for the next, so a month's demands share one. `control.policy.Erasing` writes the entries.
 
 | entry | the leader writes it when | then |
 | --- | --- | --- |
 | the erasure | an admin asks | the open streams are replaced, as for a declaration of tags, so no batch that was filtered by older rules can be cut later |
 | a pass | the dataset has none, and an erasure is pending | replicas that have reached this cut begin to sort |
-| the drop | every node that is up reports all its replicas of the dataset sorted, and no tile is lost | each replica leaves out the files that it set apart, as its step for this cut |
-| done | every node that is up reports those files deleted, a checkpoint past the drop, and a buffer with no file from before the erasure | it may be lifted |
+| the drop | every node that is up reports its replicas of the dataset sorted, the buffer has no chunk from before the pass, and no tile is lost | each replica leaves out the files that it set apart |
+| done | every node that is up reports a checkpoint past the drop, no export from before it, and a buffer with no older file | it may be lifted |
 | lifted | an admin asks, and it is done | the streams are replaced again |
 
-The rule holds no id as text, since the ledger is among the files that must not. It has the sensor's usual hash, to pass over rows quickly, and a salted SHA-256, to decide.
-Someone who can guess an id can confirm it against these. That is true of any list that stops resends, and the manual must say so.
+No answer rests on those reports. A node that has not sorted by the drop is merely behind until it has.
+
+The rule holds no id as text, since the ledger is among the files that must not. It has a CRC32C, to pass over rows quickly, and 96 bits of SHA-256, to decide.
+Someone who can guess an id can confirm it against these. That is true of any list that stops resends, and the manual says so.
 
 ### Writes
 
-**The gateway is the only filter.** An erased resend then never reaches the buffer, which 3 requires, and the reply's `erased` is exact. A batch names the cut of the rules that filtered it, and a writer refuses an older one.
+**The gateway is the only filter.** An erased resend then never reaches the buffer, which 3 requires, and the reply's `erased` is exact. A batch that waits while the rules change is filtered anew before it goes to a new stream.
 A write whose rows were all erased makes no batch, so it checks its rules against a fresh cut, as a 400 that rests on tags does. Otherwise a gateway that has not heard of a lifting would drop a correction.
 
 So between `cut` and `lifted_cut` no matching row can arrive at any store. That is what makes the sorting final.
 
 ### Sorting
 
-A store sorts once it has reached its pass's cut and has made a checkpoint. It looks at every file, also at rows outside the tile's box, which a shrunken tile still has on disk.
+A store sorts once it has reached its pass's cut, and has checkpointed the rows that it had then (`store.Sorting`). It looks at every file, also at rows outside the tile's box, which a shrunken tile still has on disk.
 
 | a file | is |
 | --- | --- |
-| whose outline or ids rule it out | left alone. A scan for one sensor already passes over files so |
-| that lies wholly inside a rule with no sensors | marked **doomed** as it is |
-| any other segment | written again as two, of which one is doomed. Rows keep their cuts and tags |
-| a slab | dissolved first, by the code that old slabs use. That waits until no query has reached it for a minute, or until it has left the hot index, which takes 25 minutes at most |
+| whose outline or ids rule it out | left alone |
+| whose rows all match | marked **doomed** as it is |
+| any other segment | written again as two, of which one is doomed. Rows keep their cuts and tags. One that is too large for the node's memory is regrouped first |
+| the open slab | ended at the next checkpoint, if a rule reaches it |
+| a finished slab | dissolved first, by the code that old slabs use. If it is large and queries reach it, that waits until it has aged, for 25 minutes at most |
 
-One manifest swaps each, and the last one records the pass. A doomed file is searched like any other, but is never merged, regrouped or trimmed.
-Nothing is coordinated, and a crash costs one file's work.
+A doomed file is searched like any other, but is never merged, regrouped or trimmed. Nothing is coordinated, and a node sorts two files at a time.
 
-An erasure that covers the present so takes up to 9 minutes for the open slab to end, and 25 for it to age. The rewriting is small beside that. An old hour is divided by place into about 340 segments at 1 x.
-If a car visits 3 to 10 of them an hour, its day is 300 million to a billion rows, or 2 to 7 minutes of a core.
+**The marks are only in memory.** A doomed file is one whose rows all match, so a store that is opened or copied finds them again by looking, and rewrites nothing twice. The tiles' formats have not changed.
 
 ### Dropping
 
-The drop is a step in each follower's order of cuts. The version at that cut is the last one without its doomed files. **A store that has not sorted cannot take that step,** and is simply behind: others answer, as for any late replica.
-It then dissolves slabs without waiting.
+The drop is the first step of its cut in each follower's order (`tile.follow.NextDrop`). The version at that cut is the last one without its doomed files. **A store that has not sorted cannot take that step,** and is simply behind: others answer, as for any late replica.
+It then dissolves slabs without waiting. The files stay in the manifest until a checkpoint has passed the drop, so a crash meets the same step again.
 
 Of the six caches that assume that rows never leave, five are keyed by one slab or run: `SavedTotals`, `SavedSelections`, `RangeTotals`, `TotalsCache` and `Matches`. No slab or run ever changes here, so they need nothing.
 Only the kept pieces span a tile, and the drop discards them. Filters and locators may name a file that is gone, as they do after a merge.
@@ -95,33 +96,55 @@ One rule serves every container of rows: **what was sealed at a cut before the d
 
 | case | what happens |
 | --- | --- |
-| a crash, or a node that was away | its manifest's cut is before the drop, so it meets the step in order, and is not ready until it has taken it |
+| a crash, or a node that was away | its manifest's cut is before the drop, so it meets the step in order |
 | a correction that equals an erased row, such as a speed of 0 | it is cut after the drop, so no store can take it for a repeat of a doomed row |
-| a copy | it brings the manifest, with the pass and the marks, and then follows the cuts |
-| a hand-over | its base is at a cut. Before the drop it sorts and drops like any store. After it, the base is clean |
-| a folder that is older than a forgotten erasure | the dataset keeps the newest forgotten pass. A manifest with an older one is outdated, and is copied anew, or else is a named loss |
-| the buffer | spare files and reused logs keep stale records. So a file that was in use before the erasure is deleted, and not reused |
-| `recover` | it filters each tile by its manifest's cut, and each chunk by its own |
+| a copy, or a hand-over | its base is at a cut. Before the drop it sorts and drops like any store. After it, the base is clean |
+| a folder that is older than a forgotten erasure | the drop counts as a touch of every tile, and forgetting moves it to the trimmed touches. So that folder is outdated, as after any long absence |
+| the buffer | spare files and reused logs keep stale records. So a file that was in use before the drop is deleted, and not reused |
+| `recover` | it filters each tile by its manifest's cut, and each chunk by its stream's number |
 | a restore | it filters each object by its backup's cut. A restored dataset gets the unlifted erasures first |
 | a Kafka replay, `restore --merge` | they are writes |
 | an export at an earlier cut | it holds its version and so the files. That puts off `done`, and not the drop |
 | a late repeat of the request | the id is known for 30 days after `done`, so it only gives the state. After that its admin cut is too old |
+
+### Backups
+
+A repository's manifests never change, which is what makes a killed backup harmless. So the **newest** manifest carries all erasures, and after `--rewrite` a map from old objects to their replacements. Every restore reads it, whichever backup it restores.
+A backup with erasures has version 3, so that an older build refuses it, and does not bring the readings back. One without stays as it was.
+
+That has two prices. A killed `--rewrite` begins its objects again. And if both copies of the newest manifest are lost after a rewrite, older backups name objects that are gone, and need `--salvage`.
 
 ## What was weighed within C
 
 - **A drop for each tile** would let old tiles go before the live one has aged. But the map then needs a record for each of up to 810,000 tiles, and a hand-over from a tile that has not dropped into one that takes over after it has would bring rows back. One drop for the dataset has neither problem.
 - **Preparing the new files beside the old,** and swapping at the drop, needs no doomed files. But merges and regrouping would have to stand still until the slowest node is ready, and the disk would hold both.
 - **Filtering in the follower** was the first thought. It leaves resends in the buffer for ever, and cannot give the reply its count.
+- **A pass and marks in each manifest** were in the first design. They save a restarted node one look at its files, and cost a format and a second truth that copies must carry.
+- **A salt** for the hashes was too. It would be stored beside them, so it stops no guess, and each row would be hashed once for each rule.
 
 ## The price
 
-Bad readings stay in the answers until the drop, which is up to about 35 minutes if they are of the present. One node with a full disk keeps every erasure of its datasets pending.
+Bad readings stay in the answers until the drop, which is up to 25 minutes if busy tiles have them in memory. One node with a full disk keeps every erasure of its datasets pending.
 
-## The order of building, and what must be shown
+## What the design had wrong
 
-1. The store: sorting, doomed files and the manifest's two fields, against a brute-force set, with a crash at each step.
-2. The ledger's entries, the follower's step and the gateway's filter, with the simulation's oracle. Plant these bugs: the step does not wait for the sorting; a hand-over's base counts as sorted; the streams are not replaced; pieces are kept; a doomed file is merged; `done` does not wait for the buffer.
-3. The API, the command and the client. Then `recover` and the backups, where a count of an hour's readings may now fall.
+- **The drop must wait for the buffer.** If a loss is accepted, a tile starts again from the chunks that the buffer still has, and a chunk from before the erasure would count after the drop. So the drop waits until those are trimmed.
+- **A trimmed slab still has the ids of its first bins.** So it is judged by all the time that it ever had. The other assumptions held: a new slab takes no id over, and a merge's dictionary has only its rows' ids.
+- **A full disk must not stop a late replica from sorting.** It answers nothing until it has, and usually needs no room.
+- **A pass hardly moves under faults without pause,** since it needs a moment when every node that is up has finished. So the simulation's drill starts its faults in the middle of a pass.
 
-To be checked by reading or by test, since the design assumes them: that a new slab's table of sensors takes no id over from the last; that a merge's dictionary has only its rows' ids; and that segments too large for a small node to rewrite can be divided in steps.
-A replica that takes an old hour from its keeper must take it only from one with the same pass.
+## What was measured
+
+**Requirement 4 has not been shown at 1 x.** `experiments/erasing/under-load.py` is the run for it. All of these are from three nodes on a machine that was busy with other work, so they say nothing of latency.
+
+| run | result |
+| --- | --- |
+| the bus file: a bus, its shift, a box, a least value and a correction, with default settings | each count and sum as computed from the file. Six erasures in six datasets took 41 s, most of it waiting for a checkpoint. An id was in 3 files before, and in none after |
+| the bench at 0.05 x, with 28 million readings over a day, erasing one car up to an hour ahead | done in 32 s. Exactly its 240 readings left a past window. Its slabs were too small to be spared |
+| two datasets under a live feed with tags, of which one got two erasures and the other never got their readings | 171 of 180 answers differed before, and none after: totals, series, `where`, percentiles, distinct sensors, heat maps, rows by sensor and exports. A watch changed at `drop_cut` exactly |
+| `gridfold sim --drill erasing` | 630 seeds, none failed. They checked 162,260 answers against a scan, with 724 liftings |
+| `gridfold chaos --erasures`, twice for four minutes | 13 erasures, and none of 2,497 checks of them failed |
+
+Of the 12 planted bugs, the first tests missed three. Each needs a state that a quiet test passes through too fast: a buffer's file that another dataset keeps, a correction that is only in a tile, and a gateway that answers at the very cut of a lifting.
+
+It is open whether slabs need sparing at all. One car is in one or two of a dozen live tiles. If 1 x is held with `Eraser.PATIENT_CHECKPOINTS` at 0, that rule can go, and every erasure takes minutes.
