@@ -133,7 +133,10 @@ final class ErasuresTest {
   @ParameterizedTest
   @ValueSource(longs = {256, 1 << 20})
   void atTheVeryCutThatSaysDoneNoFileHasTheId(long logFileBytes) {
-    start(1, Settings.tiny().with("logFileBytes", logFileBytes).with("checkpointNanos", 3 * SECONDS), 3);
+    start(
+        1,
+        Settings.tiny().with("logFileBytes", logFileBytes).with("checkpointNanos", 3 * SECONDS),
+        3);
     erase("driver-0", DRIVER);
     // The drop hurries no checkpoint of this other dataset, so its chunks keep the buffer's files.
     for (int i = 0; i < 3_000 && !feed.isDone("driver-0"); i++) {

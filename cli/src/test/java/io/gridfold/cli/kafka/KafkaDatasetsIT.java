@@ -261,7 +261,8 @@ class KafkaDatasetsIT extends KafkaFixture {
   void aFeedThatIsWhollyErasedIsCommittedAndLeavesNoDeadLetter() throws Exception {
     Process ingest = followAfterGoodRecords("erased");
     String rule = "--to=2025-01-01T00:00:00Z";
-    Gridfold.run("erase", "erased", "case", "--sensor=car-0", rule, "--yes", "--url", live.url(0)).succeeded();
+    Gridfold.run("erase", "erased", "case", "--sensor=car-0", rule, "--yes", "--url", live.url(0))
+        .succeeded();
     send("erased", Collections.nCopies(10_000, Samples.json(500).getBytes(UTF_8)));
     Gridfold.await("its end", () -> !ingest.isAlive() || committed(group("erased")) == 10_100);
     assertTrue(ingest.isAlive(), log("erased"));
