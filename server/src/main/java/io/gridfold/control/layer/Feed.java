@@ -27,8 +27,10 @@ record Feed(ClusterMap map, Map<Shape, List<Point>> points, double weight, int c
     var activities = new LinkedHashMap<Shape, Activity>();
     points.keySet().forEach(shape -> activities.put(shape, placement.activity(tile(map, shape))));
     double offered = points.values().stream().mapToDouble(LayerDrawing::weight).sum();
+    double counted = activities.values().stream().mapToDouble(Activity::rowsPerSecond).sum();
+    // A lone tile throttles a heavy feed, and must be left before it has reported a rate.
     double stored =
-        Math.min(offered, activities.values().stream().mapToDouble(Activity::rowsPerSecond).sum());
+        Math.min(offered, points.size() == 1 ? Math.max(counted, counts.fewTilesRows()) : counted);
     points.replaceAll((shape, own) -> {
       double each = Objects.requireNonNull(activities.get(shape)).queryCores() / own.size();
       return own.stream().map(point -> point.weighed(stored / offered, each)).toList();

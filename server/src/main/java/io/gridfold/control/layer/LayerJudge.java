@@ -116,16 +116,15 @@ final class LayerJudge {
   }
 
   /**
-   * The written tiles that should go on as new ones now. For a while a node needs the memory of
-   * both the old tile and the new, so it has one of them in a wave, and saves that before the next.
-   * Those that are nearly full come along, which keeps the layers few. One that is twice too full
-   * waits for nothing.
+   * The tiles that should go on as new ones now. For a while a node needs the memory of both the
+   * old tile and the new, so it has one of them in a wave, and saves that before the next. Those
+   * that are nearly full come along, which keeps the layers few. One that is twice too full waits
+   * for nothing.
    */
-  List<Tile> full(Feed feed, Placement placement, Predicate<Tile> canGoOn) {
+  List<Tile> full(List<Tile> growing, Placement placement, Predicate<Tile> canGoOn) {
     long most = context.tuning().tileMaxRows();
     var fullest =
-        feed.points().keySet().stream()
-            .map(feed::tile)
+        growing.stream()
             .filter(tile -> placement.rows(tile) > most / 4 * 3 && canGoOn.test(tile))
             .sorted(Comparator.comparingLong(tile -> -placement.rows(tile)))
             .toList();

@@ -123,13 +123,21 @@ public final class Retiler implements Policy {
         judge.onPlaced();
         return retileNanos;
       }
-      List<Tile> full = judge.full(feed, placement, this::canGoOn);
+      // A tile is still full once it has been closed, and a few late rows must not halve it.
+      List<Tile> growing =
+          feed.points().keySet().stream()
+              .filter(shape ->
+                  shape.box().untilMillis() == Box.FOREVER
+                      || shape.box().untilMillis() == old.span().untilMillis())
+              .map(feed::tile)
+              .toList();
+      List<Tile> full = judge.full(growing, placement, this::canGoOn);
       if (!full.isEmpty()) {
         planned.repeat(full, this::takeOverMillis, false);
         judge.onWave();
         return retileNanos;
       }
-      if (divideTimeless(feed)) {
+      if (divideTimeless(feed, growing)) {
         return retileNanos;
       }
       return retileNanos / 10;
@@ -231,14 +239,13 @@ public final class Retiler implements Policy {
     }
 
     /** Where a full tile's rows are all of its first moment, only more tiles make it smaller. */
-    private boolean divideTimeless(Feed feed) {
+    private boolean divideTimeless(Feed feed, List<Tile> growing) {
       var changes = new ArrayList<NewTiles.Change>();
-      for (Shape shape : feed.points().keySet()) {
-        Tile tile = feed.tile(shape);
+      for (Tile tile : growing) {
         if (placement.rows(tile) > context.tuning().tileMaxRows()
             && feed.points().size() + changes.size() < 4 * counts.most()
-            && takeOverMillis(tile) == shape.box().fromMillis()) {
-          addDivision(changes, feed, tile, shape.box().fromMillis(), 2);
+            && takeOverMillis(tile) == tile.box().fromMillis()) {
+          addDivision(changes, feed, tile, tile.box().fromMillis(), 2);
         }
       }
       return planned.add(changes);

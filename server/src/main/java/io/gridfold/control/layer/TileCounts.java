@@ -50,6 +50,11 @@ public final class TileCounts {
     return Math.max(Math.clamp(cores, 4, FEW_TILES), cores / 2);
   }
 
+  /** The rows a second that a small cluster's tiles are sized for. */
+  double fewTilesRows() {
+    return (double) FEW_TILES * context.tuning().tileRowsPerSecond();
+  }
+
   /** The open tiles of all divided datasets that are new or written. */
   int inUse(Draft draft) {
     return draft.addedTiles()
@@ -78,7 +83,7 @@ public final class TileCounts {
       return shares;
     }
     if (feed.points().size() == 1) {
-      // A lone tile throttles a heavy feed, so what it stores says little.
+      // Even what is offered says little, since the gateways refuse the rest.
       return Math.max(shares, Math.min(most(), FEW_TILES));
     }
     // Most boxes in a crowd meet half of its pieces, and each of those costs a message. So they are

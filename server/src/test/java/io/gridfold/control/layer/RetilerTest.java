@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A leader hears of a made-up feed, with production settings. */
+/** A leader hears of a made-up feed, of which one row in a hundred is late. */
 class RetilerTest {
   private static final int SIDE_E7 = 100_000_000;
   private static final int POINTS = 2_000;
@@ -256,7 +256,9 @@ class RetilerTest {
       Place place = place();
       sample.lonE7()[i] = place.lonE7();
       sample.latE7()[i] = place.latE7();
-      sample.timeMillis()[i] = (leader.nowNanos - SECONDS + i * SECONDS / POINTS) / MILLIS;
+      long lateMillis = random.nextInt(100) == 0 ? random.nextInt(60_000) : 0;
+      long millis = (leader.nowNanos - SECONDS + i * SECONDS / POINTS) / MILLIS;
+      sample.timeMillis()[i] = Math.max(0, millis - lateMillis);
       points.add(new Traffic.Point(place.lonE7(), place.latE7(), sample.timeMillis()[i], 1));
     }
     traffic.take(List.of(sample));
