@@ -121,7 +121,7 @@ record Version(
   List<Supplier<Iterator<StoredRows>>> heapScans(Box box, Scan scan) {
     var scans = new ArrayList<Supplier<Iterator<StoredRows>>>();
     if (hot.headCut() > scan.sinceCut()) {
-      scans.add(() -> hot.scanHead(box));
+      scans.add(() -> hot.scanHead(box, scan));
     }
     tails.side().forEach(tail -> scans.add(() -> tail.scan(box, scan)));
     tails.forEachWaiting(

@@ -34,6 +34,9 @@ final class QuerySteps<T> {
 
   private static final int STRIPS = 4;
 
+  /** Each strip may have every sensor, which a node with less room than this cannot spare. */
+  private static final int LEAST_WORDS_FOR_STRIPS = 16 << 20;
+
   private static final long TURN_NANOS = 5 * Tuning.MILLIS;
 
   final CompletableFuture<T> whole = new CompletableFuture<>();
@@ -102,10 +105,11 @@ final class QuerySteps<T> {
    */
   void askTallies(List<Buckets> parts, Breakdown wanted, Consumer<Service.Answer> next) {
     Breakdown fitting = wanted.within(exchange.lease.mostBytes() / (1 + COPIES) / Long.BYTES);
+    int strips = hasManyRows && fitting.mostWords() >= LEAST_WORDS_FOR_STRIPS ? STRIPS : 1;
     ask(
         parts.stream()
             .map(part -> part.with(part.fold(), fitting))
-            .flatMap(part -> part.strips(hasManyRows ? STRIPS : 1).stream())
+            .flatMap(part -> part.strips(strips).stream())
             .toList(),
         next);
   }
