@@ -109,3 +109,4 @@ One machine cannot give three nodes 16 GiB and a disk each while other work goes
 | The first answer was spoilt by hosts that took up to half of two machines. With no change of layer, does the pool hold what 19 minutes of queries need, or do searches reach the files? | the same |
 | What gives way first when 30 machines of four cores start into 24 x, and once ten minutes are stored? One machine carries a sixth of that | 30 servers, and 48 cores of load |
 | With reads kept on warm replicas, and full tiles that go on one at a time, is 4 x held through a change of tiles and a retention's trims? | three servers, and eight cores of load |
+| With one controller for writes, and tiles that divide a few at a time, do the thirty still collapse? | 30 servers, and 48 cores of load |
