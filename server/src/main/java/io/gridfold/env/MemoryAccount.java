@@ -52,7 +52,7 @@ public record MemoryAccount(long totalMib) {
    * sensors, and of rows in heads.
    */
   public static long frontBytes(long hotBytes) {
-    return Math.max(0, hotBytes - (512 << 20)) / 18;
+    return Math.max(0, hotBytes - (512 << 20)) / 10;
   }
 
   /** For the bodies and replies in flight. It sets the largest request, which the API states. */
