@@ -56,13 +56,15 @@ final class MadeUpLoad {
     try (var client = new MadeUpClient(ports.getFirst(), tls, standIn.token)) {
       var founding = new Request("/v1/bootstrap?replace=any", "application/json", "");
       while (!succeeds(client, founding)) {}
-      Request first = new MadeUpRequests(0, () -> 0).write();
-      while (!succeeds(client, first)) {}
+      for (int seed = 0; seed < 2; seed++) {
+        Request first = new MadeUpRequests(seed, () -> 0).write();
+        while (!succeeds(client, first)) {}
+      }
     }
     for (int i = 0; i < WRITERS + READERS; i++) {
       var requests =
-          new MadeUpRequests(1 + i, () -> Math.min(1, (double) writes.get() / HISTORY_WRITES));
-      int port = ports.get(i % ports.size());
+          new MadeUpRequests(2 + i, () -> Math.min(1, (double) writes.get() / HISTORY_WRITES));
+      int port = ports.get(i / MadeUpRequests.FLEETS_TURN % ports.size());
       threads.start(
           "made-up-" + i,
           i < WRITERS

@@ -8,12 +8,14 @@ import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Draws requests for a {@link MadeUpLoad}: the traffic of two cities, as varied as real traffic.
+ * Draws requests for a {@link MadeUpLoad}: the traffic of a few cities, as varied as real traffic.
  * The readings' clock runs fast and reaches the present at the end, so that the index comes to span
  * minutes. One thread uses it.
  */
 final class MadeUpRequests {
-  private static final String PATH = "/v1/datasets/made-up";
+  /** One client in so many has another dataset, whose sensors, places and values look different. */
+  static final int FLEETS_TURN = 4;
+
   private static final long SPAN_MILLIS = 120_000;
   private static final int CARS = 10_000;
 
@@ -30,12 +32,16 @@ final class MadeUpRequests {
     }
   }
 
+  private final boolean usual;
+  private final String dataset;
   private final SplittableRandom random;
   private final DoubleSupplier progress;
   private @Nullable Request last;
 
   /** The progress goes from 0 to 1. */
   MadeUpRequests(int seed, DoubleSupplier progress) {
+    usual = seed % FLEETS_TURN != 0;
+    dataset = usual ? "/v1/datasets/made-up" : "/v1/datasets/other";
     this.random = new SplittableRandom(seed);
     this.progress = progress;
   }
@@ -53,17 +59,18 @@ final class MadeUpRequests {
     for (int row = 0; row < rows; row++) {
       time = row % 100 == 0 ? time(random.nextInt(100)) : time;
       boolean parked = random.nextInt(10) == 0;
-      body.append(json ? "{\"sensor\":\"" : "").append("WARMINGCAR");
+      body.append(json ? "{\"sensor\":\"" : "").append(usual ? "WARMINGCAR" : "");
       body.append(1_000_000 + random.nextInt(CARS)).append(json ? "\",\"time\":\"" : ",");
       body.append(random.nextInt(100) == 0 ? time(random.nextInt(60_000)) : time);
       degrees(body.append(json ? "\",\"lat\":" : ","), 52, parked ? CENTRE : place(random));
       degrees(body.append(json ? ",\"lon\":" : ","), city(random), parked ? CENTRE : place(random));
-      body.append(json ? ",\"value\":" : ",").append(parked ? 0 : random.nextInt(130));
-      body.append('.').append(random.nextInt(10)).append(json ? "}\n" : "\n");
+      body.append(json ? ",\"value\":" : ",")
+          .append(parked ? 0 : random.nextInt(usual ? 0 : -40, 130));
+      body.append('.').append(random.nextInt(usual ? 10 : 100_000)).append(json ? "}\n" : "\n");
     }
     last =
         new Request(
-            PATH + "/readings", json ? "application/x-ndjson" : "text/csv", body.toString());
+            dataset + "/readings", json ? "application/x-ndjson" : "text/csv", body.toString());
     return last;
   }
 
@@ -81,12 +88,12 @@ final class MadeUpRequests {
         switch (random.nextInt(2000)) {
           case 0 -> "/v1/status";
           case 1 -> "/v1/datasets";
-          case 2, 3 -> PATH + "/readings?bbox=" + box(1) + range;
-          case 4, 5 -> PATH + "/grid?cols=32&rows=32&bbox=" + box(9) + range;
+          case 2, 3 -> dataset + "/readings?bbox=" + box(1) + range;
+          case 4, 5 -> dataset + "/grid?cols=32&rows=32&bbox=" + box(9) + range;
           case 6 -> "/metrics";
           case 7, 8, 9 -> frame();
           default ->
-              PATH
+              dataset
                   + "/aggregate?bbox="
                   + box(9)
                   + range
@@ -102,7 +109,7 @@ final class MadeUpRequests {
     Piece middle = Piece.around(level, 13 * ONE_DEGREE + CENTRE, 52 * ONE_DEGREE + CENTRE);
     return "%s/pieces?format=packed&window=%s&level=%s&pieces=%s_%s,%s_%s"
         .formatted(
-            PATH,
+            dataset,
             random.nextBoolean() ? "20s" : "5m",
             level,
             middle.x(),
@@ -114,9 +121,9 @@ final class MadeUpRequests {
   /** Polygons, circles, corridors and moving cars. Half of the places come again and again. */
   private Request selective(String range) {
     var draw = random.nextBoolean() ? random : new SplittableRandom(random.nextInt(40));
-    String path = PATH + "/aggregate?" + (draw.nextInt(3) == 0 ? "min_value=3&" : "");
+    String path = dataset + "/aggregate?" + (draw.nextInt(3) == 0 ? "min_value=3&" : "");
     return switch (draw.nextInt(4)) {
-      case 0 -> Request.get(PATH + "/aggregate?min_value=3&bbox=" + box(9) + range);
+      case 0 -> Request.get(dataset + "/aggregate?min_value=3&bbox=" + box(9) + range);
       case 1 -> Request.get(path + "polygon=" + corners(draw, draw.nextInt(3, 60), ",") + range);
       case 2 ->
           Request.get(
@@ -159,10 +166,11 @@ final class MadeUpRequests {
     int lat = place(draw);
     int lon = place(draw);
     int city = city(draw);
+    int east = city < 0 ? -half : half;
     var box = new StringBuilder();
-    degrees(box, city, lon - half).append(',');
+    degrees(box, city, lon - east).append(',');
     degrees(box, 52, lat - half).append(',');
-    degrees(box, city, lon + half).append(',');
+    degrees(box, city, lon + east).append(',');
     return degrees(box, 52, lat + half).toString();
   }
 
@@ -176,8 +184,8 @@ final class MadeUpRequests {
   }
 
   /** Its whole degrees of longitude. */
-  private static int city(SplittableRandom draw) {
-    return draw.nextInt(4) == 0 ? 7 : 13;
+  private int city(SplittableRandom draw) {
+    return !usual ? -74 : draw.nextInt(4) == 0 ? 7 : 13;
   }
 
   private static int place(SplittableRandom draw) {
