@@ -56,11 +56,25 @@ class ExportEndTest {
     assertFalse(isWhole(whole.substring(0, whole.lastIndexOf("999,\n", whole.length() - 6) + 5)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 61, 200, 1_000, 100_000})
+  void linesThatAreSkippedHideNoEnd(int bufferBytes) {
+    String whole = export("plain", 90, Tags.NONE).replace("9\n", "9\n\n\n");
+    assertTrue(isWhole(whole, bufferBytes));
+    for (int length = whole.length() / 3; length <= whole.stripTrailing().length(); length++) {
+      assertFalse(isWhole(whole.substring(0, length), bufferBytes));
+    }
+  }
+
   private static boolean isWhole(String csv) {
+    return isWhole(csv, 100);
+  }
+
+  private static boolean isWhole(String csv, int bufferBytes) {
     var end = new ExportEnd();
     byte[] bytes = csv.getBytes(UTF_8);
-    for (int at = 0; at < bytes.length; at += 100) {
-      end.add(ByteBuffer.wrap(bytes, at, Math.min(100, bytes.length - at)));
+    for (int at = 0; at < bytes.length; at += bufferBytes) {
+      end.add(ByteBuffer.wrap(bytes, at, Math.min(bufferBytes, bytes.length - at)));
     }
     return end.isReached();
   }

@@ -38,14 +38,17 @@ final class ExportEnd {
 
   private ByteArrayOutputStream lastLine = new ByteArrayOutputStream();
   private ByteArrayOutputStream openLine = new ByteArrayOutputStream();
+
+  /** It is exact up to one more than the first lines. */
   private long lines;
+
   private boolean quoted;
 
   void add(ByteBuffer more) {
     byte[] bytes = new byte[more.remaining()];
     more.get(more.position(), bytes);
-    int from = 0;
-    for (int at = 0; at < bytes.length; at++) {
+    int from = lines > SEALING_ROWS + 1 && !quoted ? skipToLastLine(bytes) : 0;
+    for (int at = from; at < bytes.length; at++) {
       quoted ^= bytes[at] == '"';
       if (bytes[at] == '\n' && !quoted) {
         openLine.write(bytes, from, at - from);
@@ -54,6 +57,24 @@ final class ExportEnd {
       }
     }
     openLine.write(bytes, from, bytes.length - from);
+  }
+
+  /**
+   * After the first lines only the last matters. Returns where the last whole one that is not empty
+   * begins, or 0 if only reading all the bytes can tell.
+   */
+  private int skipToLastLine(byte[] bytes) {
+    String text = new String(bytes, ISO_8859_1);
+    int end = text.lastIndexOf('\n');
+    while (end > 0 && bytes[end - 1] == '\n') {
+      end--;
+    }
+    int before = text.lastIndexOf('\n', end - 1);
+    if (before < 0 || text.indexOf('"') >= 0) {
+      return 0;
+    }
+    openLine.reset();
+    return before + 1;
   }
 
   private void endLine() {

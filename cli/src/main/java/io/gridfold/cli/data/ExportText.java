@@ -32,6 +32,10 @@ import tools.jackson.core.json.JsonFactory;
 /** Prints stored readings in each {@link ExportFormat}, and knows such text again. */
 final class ExportText {
   private static final int PAGE_ROWS = 4096;
+
+  /** The threads that encode Parquet spin for a while after each page. */
+  private static final int PARQUET_PAGE_ROWS = 32_768;
+
   private static final List<String> FIELDS = List.of("sensor", "time", "lat", "lon", "value");
 
   private interface PageSink {
@@ -40,19 +44,19 @@ final class ExportText {
 
   private record Source(InputFormat format, Tags tags, InputStream in, Consumer<Rows> listener) {
     void forEachPage(PageSink sink) throws IOException {
+      forEachPage(PAGE_ROWS, sink);
+    }
+
+    void forEachPage(int pageRows, PageSink sink) throws IOException {
       Input.stream(
           format,
           InputOptions.of(Map.of(), tags).forStoredReadings(),
           in,
           () -> StoredReadings.CLOCK_MILLIS,
-          PAGE_ROWS,
+          pageRows,
           page -> {
             listener.accept(page.rows());
-            try {
-              sink.take(page.rows());
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
+            unchecked(sink, page.rows()).run();
           });
     }
   }
@@ -81,8 +85,12 @@ final class ExportText {
     boolean quoted = false;
     byte last = 0;
     for (int length = csv.read(bytes); length >= 0; length = csv.read(bytes)) {
-      int kept = 0;
-      for (int at = 0; at < length; at++) {
+      String text = new String(bytes, 0, length, StandardCharsets.ISO_8859_1);
+      boolean asItIs =
+          !text.contains("\"") && !text.contains("\n\n") && !text.startsWith("\n");
+      int kept = asItIs ? length : 0;
+      last = kept > 0 ? bytes[kept - 1] : last;
+      for (int at = kept; at < length; at++) {
         quoted ^= bytes[at] == '"';
         if (bytes[at] != '\n' || last != '\n' || quoted) {
           last = bytes[at];
@@ -96,10 +104,29 @@ final class ExportText {
   /** Converts a node's export of that cut. */
   static void writeParquet(Tags tags, InputStream csv, long cut, OutputStream out)
       throws IOException {
-    try (var parquet = new ParquetOutput(out, cut, tags)) {
-      new Source(InputFormat.CSV, tags, csv, _ -> {}).forEachPage(parquet::write);
+    try (var parquet = new ParquetOutput(out, cut, tags);
+        var encoder = new Pipeline(1)) {
+      try {
+        new Source(InputFormat.CSV, tags, csv, _ -> {})
+            .forEachPage(PARQUET_PAGE_ROWS, rows -> encoder.submit(unchecked(parquet::write, rows)));
+      } finally {
+        // The file must not be closed under a page that is being written.
+        encoder.await();
+      }
       parquet.finish();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
+  }
+
+  private static Runnable unchecked(PageSink sink, Rows rows) {
+    return () -> {
+      try {
+        sink.take(rows);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
   }
 
   /** Whether a file is just what an export of its readings would be, and so holds nothing else. */

@@ -24,7 +24,7 @@ import java.util.Arrays;
 
 /**
  * Writes the readings of one cut as Parquet. Only {@link #finish} writes the footer, so no program
- * takes a part for the whole. One thread uses it.
+ * takes a part for the whole. One thread uses it at a time.
  */
 public final class ParquetOutput implements AutoCloseable {
   static final String CUT_KEY = "gridfold.cut";
@@ -100,12 +100,11 @@ public final class ParquetOutput implements AutoCloseable {
     if (declared.isAngle()) {
       batch.ints(FIELDS + tag, Arrays.stream(choices).map(choice -> choice - 1).toArray(), nulls);
     } else {
-      batch.bytes(
-          FIELDS + tag,
-          Arrays.stream(choices)
-              .mapToObj(choice -> declared.text(choice).getBytes(StandardCharsets.UTF_8))
-              .toArray(byte[][]::new),
-          nulls);
+      var names = new byte[declared.choices()][];
+      Arrays.setAll(names, choice -> declared.text(choice).getBytes(StandardCharsets.UTF_8));
+      var cells = new byte[choices.length][];
+      Arrays.setAll(cells, row -> names[choices[row]]);
+      batch.bytes(FIELDS + tag, cells, nulls);
     }
   }
 

@@ -5,6 +5,16 @@ import java.util.Arrays;
 
 /** Text built as bytes, with no string for each number. Reserve room first. One thread uses it. */
 public final class AsciiBuffer {
+  /** The two digits of each number below 100. */
+  private static final byte[] PAIRS = new byte[200];
+
+  static {
+    for (int number = 0; number < 100; number++) {
+      PAIRS[2 * number] = (byte) ('0' + number / 10);
+      PAIRS[2 * number + 1] = (byte) ('0' + number % 10);
+    }
+  }
+
   private byte[] bytes;
   private int size;
 
@@ -32,10 +42,15 @@ public final class AsciiBuffer {
   /** A number that is not negative, padded with zeros. */
   AsciiBuffer digits(long number, int width) {
     long rest = number;
-    for (int at = size + width - 1; at >= size; at--) {
-      long tens = rest / 10;
-      bytes[at] = (byte) ('0' + rest - 10 * tens);
-      rest = tens;
+    for (int at = size + width - 2; at >= size; at -= 2) {
+      long hundreds = rest / 100;
+      int pair = 2 * (int) (rest - 100 * hundreds);
+      bytes[at] = PAIRS[pair];
+      bytes[at + 1] = PAIRS[pair + 1];
+      rest = hundreds;
+    }
+    if (width % 2 == 1) {
+      bytes[size] = (byte) ('0' + rest % 10);
     }
     size += width;
     return this;
