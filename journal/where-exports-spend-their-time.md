@@ -1,0 +1,37 @@
+# Where exports and imports spend their time
+
+DuckDB exports 12 million rows 2 to 6 times as fast as 0.5.1, and imports them 4 to 9 times as fast. The aims were 3.9 s for an export as CSV, 5 s as Parquet, and 8 s for an import. **None of them has been shown.**
+The machine had two to six times as many busy threads as cores, so only CPU times mean anything here.
+
+Profiles of 12.5 million tagged rows, 959 MB as CSV, in seconds of CPU:
+
+| | the command | the node |
+| --- | --- | --- |
+| export as CSV | its main thread 5.0: dropping empty lines 1.6, finding the last line 1.6, writing 0.9. The JDK's client 2.4 | printing 3.3, one page at a time; scanning 2.3; sending 0.7 |
+| as Parquet | the main thread 10, which parses and then encodes. The library's threads 14, of which 8.6 spin while they wait for the next 4,096 rows | the same |
+| import of CSV | parsing 5.4, on one thread; printing the rows as CSV again 4.0; compiling 4.4 | parsing that 4.4; storing about 11; compiling 4.5 |
+| import of Parquet | over 20 with `--dry-run`, mostly on one thread. Each cell is spelt as text and parsed, so that one set of rules judges every format | |
+
+## Changed
+
+- `ExportEnd` jumps to a buffer's last line, and the command copies a buffer as it is if that has no quote and no empty line. Both use `String`'s searches, which the JVM does in vectors.
+- The JDK's client gets buffers of 128 KiB for `export` and `backup`.
+- Parquet is encoded beside the parsing, in pages of 32,768 rows. The file is the same, byte for byte.
+- Numbers are printed two digits at a time.
+
+They were timed only together, on 8 million rows, in turn and three times:
+
+| the command's CPU, s | before | after |
+| --- | --- | --- |
+| CSV | 9.3, 10.6, 9.1 | 6.6, 5.7, 5.6 |
+| Parquet | 26.8, 29.5, 25.0 | 19.8, 17.2, 15.6 |
+
+Wall times were from 8 to 37 s for CSV and from 12 to 67 for Parquet, and followed the machine's load.
+
+## Next
+
+| | would save |
+| --- | --- |
+| the node prints several pages at once | its 3.3 s, which are now the floor of a CSV export |
+| `import` and a Parquet export move rows in the backup's binary form | printing and parsing them once more: 8 s of an import's CPU, and 7 of an export's |
+| `import` parses a file's parts, or a Parquet file's groups, on several threads | its floor of 5.4 s, or 20. Line numbers in errors, and the rules that look at earlier rows, must then be kept |
