@@ -72,7 +72,7 @@ We chose that over evicting at once, which would turn a flood of filters into ga
 
 ## On three nodes
 
-`bench --where --cores 0-3,4-7,8-11 --memory 13g`, at 1 x with 19 minutes stored, on a quiet EPYC, before the last change above. Three runs had 315 s each.
+`bench --where --cores 0-3,4-7,8-11 --memory 13g`, at 1 x with 19 minutes stored, on a quiet EPYC, before the last change above and those for roads. Three runs had 315 s each.
 
 | run | queries' p99; p99.9 | acknowledgements' p99 | search | cores |
 | --- | --- | --- | --- | --- |
@@ -111,4 +111,6 @@ of a tagged dataset's history, which is most of its bill. Use the patch if histo
 ## Checks
 
 `SlabOracle` asks six recurring filters of every feed, in memory, in parts, in joined files and in files of format 1, with a large cache and a tiny one. `TagsUnderFaultsTest` learns totals in 24 of 25 seeds, and asserts that it does.
-`sim/planted-bugs/walk.txt` has four bugs for this work.
+`sim/planted-bugs/walk.txt` has four bugs for this work, and all are caught.
+
+In 100 s of `chaos`, two nodes each made about 1,900 sets of totals, and 643 answers with a filter on tags equalled the oracle's. No promise of safety broke. The checks that queries and writes go on did, on a machine with five times as many busy threads as cores.

@@ -86,8 +86,7 @@ final class ExportText {
     byte last = 0;
     for (int length = csv.read(bytes); length >= 0; length = csv.read(bytes)) {
       String text = new String(bytes, 0, length, StandardCharsets.ISO_8859_1);
-      boolean asItIs =
-          !text.contains("\"") && !text.contains("\n\n") && !text.startsWith("\n");
+      boolean asItIs = !text.contains("\"") && !text.contains("\n\n") && !text.startsWith("\n");
       int kept = asItIs ? length : 0;
       last = kept > 0 ? bytes[kept - 1] : last;
       for (int at = kept; at < length; at++) {
@@ -108,7 +107,8 @@ final class ExportText {
         var encoder = new Pipeline(1)) {
       try {
         new Source(InputFormat.CSV, tags, csv, _ -> {})
-            .forEachPage(PARQUET_PAGE_ROWS, rows -> encoder.submit(unchecked(parquet::write, rows)));
+            .forEachPage(
+                PARQUET_PAGE_ROWS, rows -> encoder.submit(unchecked(parquet::write, rows)));
       } finally {
         // The file must not be closed under a page that is being written.
         encoder.await();
