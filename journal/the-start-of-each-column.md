@@ -29,17 +29,18 @@ A file's ranges are still announced whole.
 
 ## The kernels
 
-The machine code showed that C2 broadcasts a constant again in each turn of a loop, in two instructions, and that counting a mask takes five with AVX2. The loops now load their constants, count in a vector, compare only by "less", and leave out
-the high sums of narrow values.
+The machine code showed that C2 broadcasts a constant again in each turn of a loop, in two instructions, and that counting a mask takes five with AVX2. The loops now load their constants, count in a vector, and compare only by "less".
 
 | ns a row, in the cache | before | after |
 | --- | --- | --- |
-| one coordinate; two | 0.52; 0.69 | 0.37; 0.56 |
-| the same with tags | 1.06; 1.16 | 0.96; 1.13 |
-| the whole search, µs, beside 256 bytes alone | 100; 118 | 98; 114 |
+| one coordinate; two | 0.52; 0.69 | 0.42; 0.56 |
+| the same with tags | 1.06; 1.16 | 1.00; 1.13 |
+| the whole search, µs, beside 256 bytes alone, and with the branch below | 100; 118 | 98; 114 |
 
 ## Tried, and left
 
+- **A branch that leaves out the high sums of narrow values.** It gave 0.37 ns for 0.42, and was a fault. Once both sides had run, as they do in every node's trial of its kernels, C2 put that sum on the heap in each turn of two loops,
+  which then took 1.6 to 7 ns a row. Our timings had only narrow values, and `PackedSlabTest` found it. Time a kernel after `MadeUpInput` has run, with the node's options, and count what it allocates.
 - Counting a window's end leaf by leaf over all its strips, in place of strip by strip: 101 and 120 µs against 100 and 118.
 - Turning the mask into a vector and using it as bits: 0.47 ns, since C2 makes a blend of that.
 

@@ -27,7 +27,8 @@ import jdk.incubator.vector.VectorSpecies;
  *
  * <p>No method takes or returns a vector, since a call that is not inlined would box it. That is
  * why the loops repeat each other. The compiler would broadcast a number again in each turn of a
- * loop, so the busiest loops load their constants, or add them to a zero that they have loaded.
+ * loop, so the busiest loops load their constants, or add them to a zero that they have loaded. A
+ * sum that only one side of a branch adds to may be boxed too.
  */
 final class VectorPackedKernels implements PackedKernels {
   private static final VectorSpecies<Integer> INTS = Species.INTS;
@@ -187,9 +188,7 @@ final class VectorPackedKernels implements PackedKernels {
         VectorMask<Integer> out = last.lt(ranks).or(firstMore.lt(first.sub(firstLeast)));
         IntVector taken = number.blend(none, out);
         sums = sums.add(taken);
-        if (width > Short.SIZE) {
-          highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
-        }
+        highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
         mins = mins.min(number.blend(most, out));
         maxes = maxes.max(taken);
         counts = counts.add(one.blend(none, out));
@@ -269,9 +268,7 @@ final class VectorPackedKernels implements PackedKernels {
                 .or(secondMore.lt(second.sub(secondLeast)));
         IntVector taken = number.blend(none, out);
         sums = sums.add(taken);
-        if (width > Short.SIZE) {
-          highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
-        }
+        highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
         mins = mins.min(number.blend(most, out));
         maxes = maxes.max(taken);
         counts = counts.add(one.blend(none, out));
@@ -502,9 +499,7 @@ final class VectorPackedKernels implements PackedKernels {
         verdicts = verdicts.blend(none, last.lt(ranks).or(more.lt(number.sub(least))));
         IntVector taken = number.and(zero.sub(verdicts));
         sums = sums.add(taken);
-        if (width > Short.SIZE) {
-          highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
-        }
+        highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
         mins = mins.min(most.blend(number, none.lt(verdicts)));
         maxes = maxes.max(taken);
         counts = counts.add(verdicts);
