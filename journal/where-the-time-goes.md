@@ -77,6 +77,15 @@ Ids inside the slots would leave one miss of three, but need 55 bytes a sensor i
 At 4 x only a tile's keeper has all 19 minutes in memory. One that was 15 ms behind, as after a page fault or a collection, said so. Its share then went to a replica that had to read files, and so did all that tile's shares for the next 250 ms.
 Those reads pushed out the pages that applying needs, which put more replicas behind. A share now waits 80 ms for a warm replica that is behind, and a refusal no longer costs that replica its later reads.
 
+A second run (0f94042a) had both this and tiles that go on one at a time, with `tile-max-rows` at 140 million so that all twelve did. Searches that ran past 5 ms took under 0.05 cores a node in most periods of 10 s, against 0.1 to 0.45.
+The changes of tile passed unnoticed, apart from those that began at a time in the past and so needed a hand-over. Of its 40 periods of 10 s, 21 had a p99 within 50 ms and 33 within 100. It was ended before its check of the answers, since the disks were nearly full.
+
+### The hot index's heap
+
+In that run one node dropped **half of its pool** within 20 s, and did not load it again for 30. 2,700 queries got 429. The pool had room, so it was the heap's share: fronts may take seven eighths of it, and slabs are dropped until the rest fits.
+By arithmetic the fronts take about 790 MiB at 4 x and the slabs 250 to 300, of 1,090. That node's checkpoints were slow, which keeps ended slabs' tables of sensors longer. The whole heap had 2.0 of 3.9 GB alive.
+A large node's index now has 1,365 MiB, at the cost of a seventh of the other shares. **That cause is reasoned, and the change has not run at this size.** Dropping gigabytes to free megabytes remains possible, and the new gauge `hot_heap_bytes` would show it.
+
 ### The gate's line in overload
 
 These are three alternate runs each on one quiet machine, with boxes three times as wide, the feed of 4 x and under three minutes stored. The host took more from the shorter line's runs.
@@ -96,8 +105,13 @@ A ramp was level at 11,000 to 13,300 in these runs, on code that was still being
 | three machines about 1.5 times slower, an empty dataset, straight into 4 x | 08a80a8b, with the new numbering | **Collapse.** They store 1.9 million rows a second in order, but stayed at 1.0. Time-outs scrambled the feed, so 30% of its rows became side rows and 8% repeats |
 | 30 machines of four cores, an empty cluster, straight into the feed of 24 x | 1b7c0bd8 | **Collapse,** at about half of the feed, for the three minutes that it ran |
 | the same, with a ramp from 4 x to 24 x in two minutes | 1b7c0bd8 | Nothing was refused up to 21.5 x, at a p99 of 80 to 150 ms, on 43 cores and 34 tiles. Then ten tiles were divided in one entry, and it **collapsed** for good. A busy node's gateway acknowledged 15,000 rows a second while its stores took 100,000 repeats |
+| the empty cluster again, with one controller for writes and 60 first tiles | 4dfd5f27, nearly | It stored the whole feed for a minute, but never the backlog of its first seconds. Then the whole layer was placed anew, twice, and it sank to two thirds |
+| a ramp again, by way of two minutes at 18 x | the same | At 18 x, p99 was 80 to 290 ms on 36 to 43 cores, with no query and about 120 attempts to write refused. A layer that was placed anew then cost 10 cores for good. No query was missed up to 23.5 x, at p99 300. There the machines were full, and the stored rows **decayed** from 9.4 to 3 million a second |
 
-On the thirty, the network's tunnel takes about one of each machine's four cores.
+**What stands in the way of 24 x.** The machines have about 85 cores left after their tunnels and hosts, and the slowest has under 2. Past that limit, the refusals keep the collapse going: `bench` resends at once, so 90,000 bodies of 70 KB were refused each second.
+The stores then used 0.1 cores a node, and the clients' sockets 0.6. The load machines' own tunnels were at 87% of a core. None of these four runs reached its check of the answers.
+
+On the thirty, figures of clients are those of one load machine, times six. The network's tunnel takes about one of each machine's four cores.
 
 ## Questions for separate machines, written before the runs
 

@@ -70,6 +70,7 @@ public final class HotMemory {
   /** What the indexes count. */
   record Counters(
       LongConsumer bytes,
+      LongConsumer heapBytes,
       LongConsumer splits,
       LongConsumer drops,
       LongConsumer loads,
@@ -115,6 +116,7 @@ public final class HotMemory {
     counters =
         new Counters(
             meters.gauge("gridfold_hot_bytes", "Memory held by the slabs of recent rows"),
+            meters.gauge("gridfold_hot_heap_bytes", "Heap held by those slabs and their fronts"),
             meters.counter("gridfold_cell_splits_total", "Cells split in two"),
             meters.counter(
                 "gridfold_slab_drops_total", "Groups of bins that were dropped from memory"),
@@ -159,6 +161,7 @@ public final class HotMemory {
     unsavedBytes += use.unsavedBytes - before.unsavedBytes;
     fronts += Long.signum(use.frontBytes) - Long.signum(before.frontBytes);
     counters.bytes.accept(poolBytes);
+    counters.heapBytes.accept(heapBytes);
     if (!Objects.equals(use.missing, before.missing)) {
       noteMissing(index, use.missing);
     }
@@ -176,6 +179,7 @@ public final class HotMemory {
     runPoolBytes = inPool;
     runHeapBytes = onHeap;
     counters.bytes.accept(poolBytes);
+    counters.heapBytes.accept(heapBytes);
   }
 
   /** The slabs of runs may take their share, and up to a quarter while loads could have that. */
