@@ -35,6 +35,12 @@ final class Balancer {
   private static final double WARM_RATIO = 2;
   private static final double ABOVE_MEAN = 1.2;
   private static final double MARGIN = 1.6;
+
+  /**
+   * A node whose tiles take less of its room loses none for their heat, however idle others are.
+   */
+  private static final double BUSY_ROOM = 0.5;
+
   private static final int TILES_TRIED = 4;
   private static final long RECENT_MILLIS = 3_600_000;
 
@@ -72,6 +78,7 @@ final class Balancer {
         nodes.stream()
             .filter(node ->
                 placement.load(node, measure) > Math.max(ABOVE_MEAN * mean, ratio() * least))
+            .filter(node -> measure == Measure.ROWS || placement.usedRoom(node, 0) > BUSY_ROOM)
             .filter(ripe)
             .toList();
     if (overloaded.isEmpty()) {
