@@ -9,9 +9,12 @@ import java.util.Arrays;
 
 /** The time from which new tiles take over from old ones. Owned by the main loop. */
 record TakeOver(Context context, Traffic traffic) {
+  /** A live feed's rows may be out of order by more than the sample lasts. */
+  private static final int LIVE_LEADS = 10;
+
   /**
-   * For rows that come in time order, just ahead of them, so that few must be handed over.
-   * Otherwise their median, which halves the layer.
+   * For rows that come in time order or are live, just ahead of them, so that few must be handed
+   * over. Otherwise their median, which halves the layer.
    */
   long millis(int dataset, Box span) {
     long[] times = times(dataset, span);
@@ -21,9 +24,14 @@ record TakeOver(Context context, Traffic traffic) {
     }
     boolean advancing =
         quantile(times, count * 3 / 4, count, 0.3) > quantile(times, 0, count / 4, 0.7);
-    return advancing
-        ? quantile(times, count * 3 / 4, count, 0.8) + leadMillis()
-        : quantile(times, 0, count, 0.5);
+    if (advancing) {
+      return quantile(times, count * 3 / 4, count, 0.8) + leadMillis();
+    }
+    long median = quantile(times, 0, count, 0.5);
+    boolean live =
+        span.untilMillis() == Box.FOREVER
+            && Math.abs(context.env().wallClock().millis() - median) < LIVE_LEADS * leadMillis();
+    return live ? aheadMillis(dataset, span) : median;
   }
 
   /**

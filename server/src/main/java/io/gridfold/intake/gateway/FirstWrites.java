@@ -35,22 +35,26 @@ final class FirstWrites {
         || (hasManyNodes(context) && first.rows().size() >= 2 * ROWS_A_TILE);
   }
 
-  /** Tiles that are sized for a heavier feed need larger requests. */
+  /**
+   * Tiles that are sized for a heavier feed need larger requests. Small nodes get no more tiles on
+   * a guess, since each that is given one must first compile its code.
+   */
   private static boolean looksHeavy(Context context, Write write) {
-    return write.flow().isLive()
+    return !context.tuning().isSmall()
+        && write.flow().isLive()
         && write.rows().size()
             >= Math.max(LARGE_REQUEST_ROWS, context.tuning().tileRowsPerSecond() / 50);
   }
 
   /**
    * As many as ask for the tiles that the feed may need. Too many are joined after a minute, and
-   * too few may never catch up. But each small node that is given one must first compile its code.
+   * too few may never catch up.
    */
   static List<Place> places(Context context, List<Write> writes) {
     Write first = writes.getFirst();
     long rows = writes.stream().mapToLong(write -> write.rows().size()).sum();
     int tiles =
-        looksHeavy(context, first) && !context.tuning().isSmall()
+        looksHeavy(context, first)
             ? Math.clamp(rows / (ROWS_A_TILE / 3), 1, MOST_TILES)
             : canDraw(context, first) ? Math.clamp(rows / ROWS_A_TILE, 1, FEW_TILES) : 1;
     return sample(writes, rows, tiles * FirstPlaces.FOR_A_TILE);

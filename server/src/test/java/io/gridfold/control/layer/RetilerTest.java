@@ -48,6 +48,7 @@ class RetilerTest {
 
   private int storedRate;
   private int timesSent = 1;
+  private int disorderMillis;
   private long keptRows = Long.MAX_VALUE;
   private double searchCores;
   private double crowdShare;
@@ -140,6 +141,17 @@ class RetilerTest {
                 || Math.abs(other.box().fromMillis() - next.box().fromMillis()) > 29_000);
       }
     }
+  }
+
+  @Test
+  void aFullTileGoesOnAheadOfALiveFeedThatIsOutOfOrder() {
+    start(3, LARGE_MIB, 12);
+    disorderMillis = 15_000;
+    run(480_000, 30);
+    rows.merge(open().getFirst().id(), leader.context.tuning().tileMaxRows(), Long::sum);
+    run(480_000, 1);
+
+    assertTrue(map.plannedTiles().iterator().next().box().fromMillis() > leader.nowNanos / MILLIS);
   }
 
   @Test
@@ -256,7 +268,8 @@ class RetilerTest {
       Place place = place();
       sample.lonE7()[i] = place.lonE7();
       sample.latE7()[i] = place.latE7();
-      long lateMillis = random.nextInt(100) == 0 ? random.nextInt(60_000) : 0;
+      long lateMillis =
+          random.nextInt(100) == 0 ? random.nextInt(60_000) : random.nextInt(disorderMillis + 1);
       long millis = (leader.nowNanos - SECONDS + i * SECONDS / POINTS) / MILLIS;
       sample.timeMillis()[i] = Math.max(0, millis - lateMillis);
       points.add(new Traffic.Point(place.lonE7(), place.latE7(), sample.timeMillis()[i], 1));
