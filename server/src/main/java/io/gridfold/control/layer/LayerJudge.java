@@ -158,11 +158,7 @@ final class LayerJudge {
                 .anyMatch(tile -> placement.heatOf(tile).writing() > MovePlan.WARM_CORES)
             && new LayerPlacer(context, placement)
                 .isMisplaced(dataset, layer, LayerPlacer.of(context, heartbeats));
-    looksMisplaced = Math.max(0, looksMisplaced + (misplaced ? 1 : -1));
-    return looksMisplaced > PATIENT_LOOKS / 2;
-  }
-
-  void onPlaced() {
-    looksMisplaced = 0;
+    looksMisplaced = Math.clamp(looksMisplaced + (misplaced ? 1 : -1), 0, PATIENT_LOOKS);
+    return misplaced && looksMisplaced > PATIENT_LOOKS / 2;
   }
 }

@@ -13,8 +13,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +84,29 @@ public final class LayerPlacer {
     return kept;
   }
 
-  List<List<NodeId>> placeAnew(int dataset, List<Tile> old) {
+  /** The tiles that a new placing would move, with their sets. Those of the busiest nodes lead. */
+  SequencedMap<Tile, List<NodeId>> moves(int dataset, List<Tile> layer) {
+    var used = new HashMap<NodeId, Double>();
+    layer.forEach(
+        tile -> tile.replicas().forEach(node -> used.put(node, placement.usedRoom(node, 0))));
+    List<List<NodeId>> placed = placeAnew(dataset, layer);
+    ToDoubleFunction<Integer> relief =
+        i ->
+            layer.get(i).replicas().stream()
+                .filter(node -> !placed.get(i).contains(node))
+                .mapToDouble(node -> used.getOrDefault(node, 0.0))
+                .max()
+                .orElse(0);
+    var moves = new LinkedHashMap<Tile, List<NodeId>>();
+    IntStream.range(0, layer.size())
+        .filter(i -> !layer.get(i).replicas().containsAll(placed.get(i)))
+        .boxed()
+        .sorted(Comparator.comparingDouble(relief).reversed())
+        .forEach(i -> moves.put(layer.get(i), placed.get(i)));
+    return moves;
+  }
+
+  private List<List<NodeId>> placeAnew(int dataset, List<Tile> old) {
     return place(dataset, old, heats(old), old.stream().map(Tile::replicas).toList());
   }
 

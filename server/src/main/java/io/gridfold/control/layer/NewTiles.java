@@ -53,9 +53,11 @@ record NewTiles(Context context, Draft draft, int dataset, Placement placement) 
    * Plans the same places again from some time on. Their nodes keep their ranks, so that a window
    * over the old tile and the new is in one node's memory.
    */
-  void repeat(List<Tile> old, ToLongFunction<Tile> fromMillis, boolean elsewhere) {
-    var placer = new LayerPlacer(context, placement);
-    List<List<NodeId>> sets = elsewhere ? placer.placeAnew(dataset, old) : placer.keep(old);
+  void repeat(List<Tile> old, ToLongFunction<Tile> fromMillis) {
+    repeat(old, fromMillis, new LayerPlacer(context, placement).keep(old));
+  }
+
+  void repeat(List<Tile> old, ToLongFunction<Tile> fromMillis, List<List<NodeId>> sets) {
     add(
         old.stream()
             .map(tile -> tile.box().during(fromMillis.applyAsLong(tile), tile.box().untilMillis()))

@@ -23,10 +23,10 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
 /**
- * Makes a dataset's tiles follow its load. It divides heavy tiles and joins light ones, a tenth of
- * a layer at a time. A tile that is full goes on with the same place and nodes, as does one whose
- * copy the feed outruns, and a misplaced layer goes on elsewhere. New tiles take over from some
- * time on, and history stays where it is.
+ * Makes a dataset's tiles follow its load. It divides heavy tiles, joins light ones and gives
+ * misplaced ones other nodes, a tenth of a layer at a time. A tile that is full goes on with the
+ * same place and nodes, as does one whose copy the feed outruns. New tiles take over from some time
+ * on, and history stays where it is.
  */
 public final class Retiler implements Policy {
   /** A division must make the heaviest piece this many times lighter than its tile. */
@@ -34,6 +34,9 @@ public final class Retiler implements Policy {
 
   /** A step changes one in so many of a layer's tiles, so that few nodes begin new work at once. */
   private static final int TILES_FOR_A_CHANGE = 10;
+
+  /** So many may go elsewhere in any step, or nodes that join a small cluster would wait long. */
+  private static final int FEW_MOVES = 6;
 
   private static final int POINTS_A_TILE = 128;
 
@@ -119,8 +122,8 @@ public final class Retiler implements Policy {
         return takeOver.leadNanos();
       }
       List<Tile> layer = Halves.inOrder(old.shapes()).stream().map(feed::tile).toList();
-      if (judge.isMisplaced(dataset, layer, placement) && placeAnew(old.span(), layer)) {
-        judge.onPlaced();
+      if (judge.isMisplaced(dataset, layer, placement)
+          && move(layer, Math.max(changes, FEW_MOVES))) {
         return retileNanos;
       }
       // A tile is still full once it has been closed, and a few late rows must not halve it.
@@ -133,7 +136,7 @@ public final class Retiler implements Policy {
               .toList();
       List<Tile> full = judge.full(growing, placement, this::canGoOn);
       if (!full.isEmpty()) {
-        planned.repeat(full, this::takeOverMillis, false);
+        planned.repeat(full, this::takeOverMillis);
         judge.onWave();
         return retileNanos;
       }
@@ -169,7 +172,7 @@ public final class Retiler implements Policy {
       for (Set<Tile> layer : byLayer.values()) {
         long from = takeOver.aheadMillis(dataset, layer.iterator().next().box());
         if (from < Box.FOREVER) {
-          planned.repeat(List.copyOf(layer), _ -> from, false);
+          planned.repeat(List.copyOf(layer), _ -> from);
         }
       }
       return draft.addedTiles() > 0;
@@ -219,12 +222,16 @@ public final class Retiler implements Policy {
       return from < Box.FOREVER && planned.add(changes);
     }
 
-    private boolean placeAnew(Box span, List<Tile> layer) {
-      long from = takeOver.millis(dataset, span);
-      if (from > span.fromMillis() && from < span.untilMillis()) {
-        planned.repeat(layer, _ -> from, true);
+    private boolean move(List<Tile> layer, int most) {
+      var moves = LayerPlacer.of(context, heartbeats).moves(dataset, layer);
+      List<Tile> first = moves.keySet().stream().filter(this::canGoOn).limit(most).toList();
+      if (!first.isEmpty()) {
+        planned.repeat(
+            first,
+            this::takeOverMillis,
+            first.stream().map(tile -> Objects.requireNonNull(moves.get(tile))).toList());
       }
-      return draft.addedTiles() > 0;
+      return !first.isEmpty();
     }
 
     private long takeOverMillis(Tile tile) {

@@ -155,6 +155,23 @@ class RetilerTest {
   }
 
   @Test
+  void nodesThatJoinGetTheirShareATenthOfTheTilesAtATime() {
+    start(30, LARGE_MIB, 60);
+    run(2_400_000, 10);
+    join(30, 60, LARGE_MIB);
+    run(2_400_000, 200);
+
+    assertTrue(mostReplacedAtOnce <= 6, () -> mostReplacedAtOnce + " at once");
+    for (NodeId node : holders(open())) {
+      assertTrue(open().stream().filter(tile -> tile.isHeldBy(node)).count() <= 4, node::name);
+    }
+    int settled = map.tiles().size();
+    assertTrue(settled <= 120, () -> settled + " tiles");
+    run(2_400_000, 60);
+    assertEquals(settled, map.tiles().size());
+  }
+
+  @Test
   void rowsThatExpireAsFastAsTheyComeAreStillLoad() {
     start(3, LARGE_MIB, 12);
     keptRows = 100_000;
@@ -225,12 +242,16 @@ class RetilerTest {
         / ((double) all.latUntilE7() - all.latFromE7());
   }
 
-  private void start(int nodes, int memoryMib, int tiles) {
+  private void join(int from, int until, int memoryMib) {
     leader.commit(draft -> {
-      for (int i = 0; i < nodes; i++) {
+      for (int i = from; i < until; i++) {
         draft.nodes.add(FakeLeader.node(new NodeId("n" + i), "m" + i, memoryMib));
       }
     });
+  }
+
+  private void start(int nodes, int memoryMib, int tiles) {
+    join(0, nodes, memoryMib);
     var places = Stream.generate(this::place).limit((long) tiles * FirstPlaces.FOR_A_TILE).toList();
     var placer = LayerPlacer.of(leader.context, leader.heartbeats);
     leader.commit(
