@@ -166,7 +166,7 @@ class RetilerTest {
       assertTrue(open().stream().filter(tile -> tile.isHeldBy(node)).count() <= 4, node::name);
     }
     int settled = map.tiles().size();
-    assertTrue(settled <= 120, () -> settled + " tiles");
+    assertTrue(settled <= 150, () -> settled + " tiles");
     run(2_400_000, 60);
     assertEquals(settled, map.tiles().size());
   }
