@@ -2,15 +2,11 @@ package io.gridfold.sim;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.gridfold.sim.load.Collapse;
 import io.gridfold.sim.world.World;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -22,8 +18,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Execution(ExecutionMode.CONCURRENT)
 class CollapsesTest {
   private static final int SEEDS_OF_NEW_TILES = 20;
-  private static final NavigableMap<Integer, String> missesOfNewTiles =
-      new ConcurrentSkipListMap<>();
 
   @ParameterizedTest
   @EnumSource
@@ -92,36 +86,14 @@ class CollapsesTest {
     assertMeetsItsGoals(Collapse.MANY_COLD_NODES, true);
   }
 
-  /**
-   * About half of the seeds fail, and any change of timing picks other ones. So a seed that misses
-   * a goal counts as skipped, and {@link #someSeedsOfNewTilesHoldButNotAll} judges them together.
-   */
   @ParameterizedTest
   @MethodSource("seedsOfNewTiles")
   void smallNodesTakeNewTilesUnnoticed(int seed) {
-    String misses = String.join("; ", misses(Collapse.NEW_TILES_ON_SMALL_NODES, true, seed));
-    missesOfNewTiles.put(seed, misses);
-    assumeTrue(misses.isEmpty(), "A known issue: " + misses);
+    assertEquals(List.of(), misses(Collapse.NEW_TILES_ON_SMALL_NODES, true, seed));
   }
 
   static IntStream seedsOfNewTiles() {
     return IntStream.rangeClosed(1, SEEDS_OF_NEW_TILES);
-  }
-
-  @AfterAll
-  static void someSeedsOfNewTilesHoldButNotAll() {
-    if (missesOfNewTiles.size() < SEEDS_OF_NEW_TILES) {
-      return; // Only some tests were chosen, or one has failed already.
-    }
-    long held =
-        missesOfNewTiles.headMap(10, true).values().stream().filter(String::isEmpty).count();
-    assertTrue(held >= 4, "under 4 of the first 10 seeds hold: " + missesOfNewTiles);
-    String first =
-        missesOfNewTiles.values().stream()
-            .filter(misses -> !misses.isEmpty())
-            .findFirst()
-            .orElse("Every seed holds. If the bug is fixed, require that, and remove its row.");
-    assertTrue(first.contains(": twice, "), first);
   }
 
   private static void assertMeetsItsGoals(Collapse collapse, boolean triggered) {
