@@ -1,32 +1,33 @@
 package io.gridfold.node;
 
-import io.gridfold.control.Heart;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.Peers;
+import io.gridfold.tile.replica.Holdings;
+import io.gridfold.tile.replica.Tiles;
 import java.util.stream.Stream;
 
 /**
  * Decides when a started node begins to take writes and queries: once it has had a fresh cut, and
- * either it has caught up or some voter is ready. After a power loss no replica can serve a request
- * until it has caught up, so trying would only take the cores which that needs. See
+ * either its tiles have caught up or some voter is ready. After a power loss no replica can serve a
+ * request until it has caught up, so trying would only take the cores which that needs. See
  * journal/a-gateway-first.md. Owned by the main loop.
  */
 final class GatewayOpening {
-  private static final long LOOK_NANOS = 20 * Tuning.MILLIS;
+  private static final long LOOK_NANOS = 50 * Tuning.MILLIS;
 
   /** Nodes that each copy some tile for hours may still have a sound replica of every one. */
   private static final long LONGEST_NANOS = 40 * Tuning.SECONDS;
 
   private final Context context;
-  private final Heart heart;
+  private final Tiles tiles;
   private volatile boolean open;
   private boolean needed;
 
-  GatewayOpening(Context context, Heart heart) {
+  GatewayOpening(Context context, Tiles tiles) {
     this.context = context;
-    this.heart = heart;
+    this.tiles = tiles;
   }
 
   /** Call it once the node has joined. */
@@ -55,7 +56,7 @@ final class GatewayOpening {
 
   private void look(long endNanos) {
     open =
-        heart.hasCaughtUp()
+        Holdings.of(context, tiles).caughtUp()
             || otherVoters().anyMatch(context.peers()::hasSaidReady)
             || context.nowNanos() - endNanos > 0;
     if (!open) {
