@@ -1,5 +1,7 @@
 # Tiles are redrawn a layer at a time
 
+Since 0.6.0, [single tiles are divided and joined](tiles-follow-the-load.md) instead.
+
 ## The problem
 
 The tiling must follow the traffic, finer and coarser, close tiles by size, and cope with history that is
