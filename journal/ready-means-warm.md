@@ -65,6 +65,19 @@ Three nodes on a quiet EPYC had the command above, alternately, on e91c52f8:
 
 The run with no result was cut off by its time limit, which the others nearly reached too, and left no output. The lowering is deleted.
 
+### Fresh memory
+
+Warm code still refused 1,000 to 4,200 writes in the first 10 s of an empty cluster at 3 x, in five of six quiet runs. My guess was the code that real rows throw away, and one run with the JVM's traps off seemed to agree.
+But a profile showed the folding threads outside Java for half their time, and the collector taking 1.3 CPU seconds. Both were touching the heap for the first time, which this virtual machine does at about 250 MB a second.
+
+| an empty lone node of 8g, busy machine, 600,000 rows and 1,000 queries a second | good in the first second | acknowledgements' p99 then, ms | ready after, s |
+| --- | --- | --- | --- |
+| untouched | 3%; 0% | 1,330; 6,490 | 28; 30 |
+| `-XX:+AlwaysPreTouch`, whose node first logged about 14 s after its launch | 80% | 1,140 | 34 |
+| **touched beside the stand-in** | 100% | 214 | 35 |
+
+Those times to be ready include 7 s of the generator's own start. The hot pool and the page cache are still touched as they fill, at the feed's pace.
+
 ### The start cache's profiles
 
 JDK 25 keeps none beside an incubator module. That can be got round: the JDK's internal `Modules.loadModule` adds the Vector API after the start, and C2 still knows its intrinsics.

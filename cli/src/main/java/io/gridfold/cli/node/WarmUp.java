@@ -4,6 +4,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.http.socket.HttpLimits;
 import io.gridfold.runtime.FileDisk;
+import io.gridfold.runtime.HeapPages;
 import io.gridfold.runtime.StandInThreads;
 import java.io.UncheckedIOException;
 import java.lang.management.CompilationMXBean;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Has a process's code compiled before clients need it. A {@link StandIn} takes a {@link
  * MadeUpLoad} on the cores that the real node leaves, until the compilers have little left to do.
- * See journal/ready-means-warm.md.
+ * The heap's pages are touched meanwhile. See journal/ready-means-warm.md.
  */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -88,7 +90,9 @@ final class WarmUp {
     @Nullable CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
     var busyMillis = new ArrayDeque<Long>();
     long startNanos = System.nanoTime();
-    while (compilers != null && System.nanoTime() - startNanos < longest.toNanos()) {
+    BooleanSupplier hasTime = () -> System.nanoTime() - startNanos < longest.toNanos();
+    HeapPages.touch(hasTime);
+    while (compilers != null && hasTime.getAsBoolean()) {
       Thread.sleep(LOOK);
       threads.check();
       busyMillis.add(compilers.getTotalCompilationTime());

@@ -6,10 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
+import io.gridfold.env.MemoryAccount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,17 +20,26 @@ class WarmUpIT {
   /** It spares the other tests half a minute of compiling. */
   private static final String QUICK = "-XX:TieredStopAtLevel=1";
 
+  private static final int MIB = 4_096;
+
   @TempDir Path dir;
 
   @Test
   void itServesMeanwhileAndLeavesNothingEvenIfItIsKilled() throws Exception {
     try (var cluster =
-        TestCluster.start(dir, 1, Map.of("GRIDFOLD_JAVA_OPTS", QUICK), "--memory", "1g")) {
+        TestCluster.start(dir, 1, Map.of("GRIDFOLD_JAVA_OPTS", QUICK), "--memory", MIB + "m")) {
       Path scratch = Path.of(cluster.node(0).dir(), "warm-up");
       String log = Files.readString(cluster.log(0));
       assertTrue(log.contains("INFO WarmUp"), log);
       assertFalse(log.contains("stand-in") || log.contains("WARN WarmUp"), log);
       assertFalse(Files.exists(scratch));
+      var anonymous =
+          Pattern.compile("\ngridfold_memory_anonymous_bytes (\\S+)\n")
+              .matcher(cluster.get(0, "/metrics").body());
+      assertTrue(anonymous.find());
+      assertTrue(
+          Double.parseDouble(anonymous.group(1)) > new MemoryAccount(MIB).heapMib() << 20,
+          "the whole heap is in memory");
       assertEquals(0, cluster.json(0, "/v1/datasets").get("datasets").size());
       assertFalse(cluster.get(0, "/metrics").body().contains("made-up"));
       Gridfold.await("the stand-in's threads to end", () -> mainLoops(cluster.process(0)) == 1);
