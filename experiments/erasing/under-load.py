@@ -48,16 +48,18 @@ while count(name, f"from={now() - 3_000}") == 0:
     time.sleep(1)
 time.sleep(int(sys.argv[1]))
 
-past = f"to={now() - 120_000}"
+# The bench stops at a reply that counts a row as erased, so the rule ends before its late rows.
+until = str(now() - 120_000)
+past = f"to={until}"
 car = rows(name, f"from={now() - 5_000}&to={now() - 4_990}")[0].split(",")[0]
 before, own = count(name, past), len(rows(name, f"{past}&sensor={car}"))
 print(f"erasing {own} of {before} readings", flush=True)
 began = now()
-rule = ["--sensor", car, "--to", str(began + 3_600_000)]
+rule = ["--sensor", car, "--to", until]
 subprocess.run(["bin/gridfold", "erase", name, "car", *rule, "--yes"], check=True)
 while json.loads(get(f"/{name}/erasures/car"))["state"] == "pending":
     time.sleep(1)
 seconds = (now() - began) // 1000
-gone, left = before - count(name, past), len(rows(name, f"sensor={car}"))
-print(f"done in {seconds} s: {gone} are gone, and the car has {left}", flush=True)
+gone, left = before - count(name, past), len(rows(name, f"{past}&sensor={car}"))
+print(f"done in {seconds} s: {gone} are gone, and {left} are left", flush=True)
 sys.exit(bench.wait() or gone != own or left > 0)
