@@ -141,7 +141,7 @@ Bad readings stay in the answers until the drop, which is up to 25 minutes if bu
 | --- | --- |
 | the bus file: a bus, its shift, a box, a least value and a correction, with default settings | each count and sum as computed from the file, and so were the correction's restores, on one node. Six erasures in six datasets took 41 s, most of it waiting for a checkpoint. An id was in 3 files before, and in none after |
 | one car of the bench at 0.05 x, with 28 million readings over a day | done in 32 s. Exactly its 240 readings left a past window. Its slabs were too small to be spared. The rule reached ahead, which stopped the bench's feed, so only queries ran |
-| the same with `slab-rows=131072`, so that slabs are spared, and a rule that ends two minutes ago | no query or write was refused. It was still pending when the run was stopped after 16 minutes, so the wait's end has not been seen on real nodes |
+| one car of 22 million readings at that rate, with `slab-rows=131072`, so that slabs are spared, and a rule that ends two minutes ago | no query or write was refused. It was still pending when the run was stopped after 16 minutes, so the wait's end has not been seen on real nodes |
 | two datasets under a live feed with tags, of which one got two erasures and the other never got their readings | 171 of 180 answers differed before, and none after: totals, series, `where`, percentiles, distinct sensors, heat maps, rows by sensor and exports. A watch changed at `drop_cut`. Nor did any differ after `--rewrite` and a restore from SeaweedFS |
 | `gridfold sim --drill erasing` | 945 seeds, none failed. The first 630 checked 162,260 answers against a scan, with 724 liftings |
 | `gridfold chaos --erasures`, twice for four minutes | 13 erasures, and none of 2,497 checks of them failed. Neither run passed as a whole: each had queries refused, 17 and 1, and the first missed two more deadlines |
