@@ -41,7 +41,7 @@ public final class SetAside {
     if (part == FolderPart.LEDGER) {
       copy(disk, Identity.PATH, batch);
     }
-    files.forEach(file -> disk.rename(file, batch + "/" + file));
+    files.forEach(file -> moveIfThere(disk, file, batch));
     // With those that an earlier process moved, since a power loss could still bring them back.
     files(disk, batch)
         .map(file -> file.substring(0, file.lastIndexOf('/')))
@@ -111,6 +111,14 @@ public final class SetAside {
     return disk.isFolder(path)
         ? disk.list(path).stream().flatMap(name -> files(disk, path + "/" + name))
         : Stream.of(path);
+  }
+
+  private static void moveIfThere(Disk disk, String path, String batch) {
+    try {
+      disk.rename(path, batch + "/" + path);
+    } catch (DamagedFileException _) {
+      // It has gone since the start listed it, and counts as missing either way.
+    }
   }
 
   private static void copy(Disk disk, String path, String batch) {
