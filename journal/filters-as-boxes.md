@@ -70,6 +70,23 @@ Ranges of values had three sets of totals for each slab, and counted as the slab
 Now one `FilterCache` serves the node. It is sure of a sixteenth of the hot index's heap, and takes up to a quarter while that is spare. At the limit a search keeps nothing more, and each second the least recently used eighth goes.
 We chose that over evicting at once, which would turn a flood of filters into garbage at the speed of the scans. An entry has 16 bytes, so a cell takes 2.3 KB for a filter, and its blocks 4 KB.
 
+## Against the release before
+
+`experiments/store/directions` ran 08a80a8b and dda4d059 in turn, three times, on one node of four cores of a quiet EPYC. Other nodes were busy on its other cores. It has 250,000 cars in two cities, 12 minutes stored, and 500 queries a second.
+The later build still had [a kernel that boxed a vector](the-start-of-each-column.md#tried-and-left), so its figures are probably too high. They were not taken again.
+
+| | before | after |
+| --- | --- | --- |
+| the plain mix, µs of search | 221, 204, 184 | 213, 184, 185 |
+| with `where`, its first 8 s | 4,610, 4,140, 3,480 | 898, 767, 762 |
+| its next 8 s | 3,020, 3,110, 2,620 | 591, 554, 615 |
+| that, over the plain mix | 13.7, 15.2, 14.2 | **2.8, 3.0, 3.3** |
+| its p99, ms | 48, 49, 40 | 13, 11, 12 |
+| 50,000 roads with headings, ms: the first request | 2,780, 2,050, 2,170 | 1,030, 978, 982 |
+| the second | 1,230, 1,370, 968 | 773, 664, 867 |
+
+All 542 answers that were checked were exact. So the aim of four times is met from the ninth second of new filters, and about reached in their first eight.
+
 ## On three nodes
 
 `bench --where --cores 0-3,4-7,8-11 --memory 13g`, at 1 x with 19 minutes stored, on a quiet EPYC, before the last change above and those for roads. Three runs had 315 s each.
