@@ -1,0 +1,65 @@
+# One controller for writes
+
+## The problem
+
+A write passed five throttles in a row: the memory for bodies, the buffer's pressure, the gateway's credit, the writer's credit, and the writer's pace. [The lane and the gate](the-lane-and-the-gate.md) left four faults:
+
+- In a flood of rows, queries took seconds or were refused. The pace had only "slower" or "faster" to go by, and swung. One refused query switched it off.
+- A write could wait 2 s at one writer and then again at the next. Its client gave up after 2 s, it was stored all the same, and it came again. On 30 machines that kept a collapse going: stores took 100,000 repeats a second while their gateways acknowledged 15,000 rows.
+- What was sent again ranked with fresh rows for five minutes, though it costs about three times as much. Three machines that stored 1.9 million rows a second in order stayed at 1.0 once they were 10 s behind.
+- Credit came back only when every tile had applied a batch, so the slowest tile paced the whole feed.
+
+## The design
+
+Memory and the buffer stay as bounds. The gateway only keeps its line short enough to be answered in time. **The rate is set in one place,** a flow's `Throttle` at its writer, from one number that each node reports. [Under load](../docs/contributing/load.md#one-controller-for-writes) has the rules.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| who sets the rate | the writers, by a factor | One rate for the cluster, as FoundationDB's Ratekeeper has, goes by heartbeats, which take 100 to 500 ms. A rate for each node must be divided among writers that come and go. Reasoned |
+| the signal | how busy the search threads are, plus their line | Their wait is 0 until it is too late, and then keeps growing whatever the rate. `WriteBudgetTest` needs the rate within 5% |
+| the law | divide by the load, and again each second | A credit alone cannot slow a flood: three writers' least credits carry 3.5 million rows a second. A rate alone would let a client's whole backlog in before the first report. Reasoned |
+| what is fresh | rows near the latest that their dataset has had | An age of 15 s would call a whole feed stale that is behind, or that waits in its client's queue |
+| what a live feed keeps | its usual rate and a quarter | A fixed share of the cores: see the wrong guesses |
+| a slow tile's bound | bytes of backlog | A lag of 10 s would act on the feed 10 s late, and swing. Reasoned |
+
+## What each change gains
+
+`WriteBudgetTest` offers twice the limit of 80,000 rows in 8 s. Each line adds to the one above, and the figures are of seeds 1 to 3.
+
+| | thousand rows stored | queries' p99, ms | the slowest acknowledgement, s |
+| --- | --- | --- | --- |
+| before, on ten seeds | 73 to 78 | 233 or more; some refused on three | |
+| the graded load, with the old floors of a third and then a quarter | 76; 82; 86 | 449; refused; refused | 2.1; 2.9; 1.9 |
+| a quarter as soon as the flow is slowed | 76; 79; 76 | 59; 325; 379 | 2.9; 1.6; 1.9 |
+| the shorter of two streams | 75; 75; 75 | 181; 233; 247 | 1.4; 1.5; 1.5 |
+| a fifth for the quarter | 76; 76; 73 | 24; 20; 20 | 1.7; 1.6; 1.6 |
+| **as kept,** on twelve seeds | 73 to 76 | 17 to 28, and once 103 | 1.5 to 1.6 |
+
+With random streams, one writer's queue was empty while another's was 1.5 s long. The empty one then said that the flow was not overloaded, and the gateways let a lump in.
+
+The scenario `floods-slow-queries` has three nodes of two cores, and offers 3.2 million rows a second. These are of seed 1, and a p99 moves by a third with any change of timing.
+
+| | million rows a second | queries' p99, ms |
+| --- | --- | --- |
+| before | 1.92 | 325 |
+| the last line but one above | 2.05 | 738 |
+| delayed rows apart, and a floor that follows the usual share | 1.99 | 1,200 |
+| **unfolded rows multiply the load** | 2.01 | 184 |
+| a least share of 0.15 for 0.2 | 2.11 | 87 |
+
+So the quick controller alone made that case worse. It let the feed run until the search threads were full, and by then folding was far behind, which makes every search dearer. A node just short of that point stores as much.
+
+| other tests | before | after |
+| --- | --- | --- |
+| `SlowTileTest`: one tile of six applies nothing for 6 s | the feed stops | none refused, and p99 under 100 ms |
+| a live feed at 70% of the limit, beside twice the limit that is 30 s old: its p99 | one flow, so it is refused alike | 596 ms if delayed rows yield only while live batches wait; under 200 with the tiles' lag as their load |
+| 16 small nodes with slow links keep up from the eighth second | failed on most seeds | holds on ten. Probably by the shorter of two streams |
+
+## Wrong guesses
+
+- **The feed's share of the cores is a sound floor.** On a real node at its limit, applying and folding took 0.15 to 0.35 of the cores, and least when folding was starved. So the old floor of a third hardly ever let a flood be slowed. Cold code, on the other hand, makes a usual feed seem several times its share. The floor is now a rate, and the share only bounds it.
+- **The usual rate may be learnt whenever queries have room.** A flood has such moments too, and raised its own floor from a fifth to a third within 10 s. Learning now waits for 10 s of room.
+- **A long line, or any refusal, shows that queries are beyond help.** A flood of rows causes both in its first second, and was then free for good on three seeds of six. It now takes more refusals than searches, which a flood of twice the limit does not cause.
+- **Folding's backlog can count in proportion.** Its usual level then cost 4% of the rows. It counts by its square.
+- **A low load means room.** After a stall of 600 ms it was low because nothing had come, and the rate shot up. A gap now counts as two spans at most.
+- **Delayed rows can always have their own credit.** While the ledger stood still they were sent to writers that were full of live ones, which `fullWritersAreAskedForRoomAndSentNoRows` showed.
