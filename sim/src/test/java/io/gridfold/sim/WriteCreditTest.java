@@ -20,7 +20,6 @@ import io.gridfold.sim.fault.SlowSearches;
 import io.gridfold.sim.fault.Swamp;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +27,10 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** More is written than the tiles can take, or the ledger stands still for a while. */
@@ -320,35 +322,30 @@ class WriteCreditTest {
     finish(feed);
   }
 
-  /** It spans the first checkpoint, and cuts that are as large as they may be. */
+  /**
+   * It spans the first checkpoint, which stops every disk for seconds. About two seeds in five
+   * fail, and any change of timing picks other ones.
+   */
   @Test
   @ExpectedToFail("writes are left in doubt")
   void moreThanSlowDisksTakeGets429() {
-    scene = new Scene(1, Feed.settings(), 3);
-    assertEquals(0, overloadSlowDisks(), "writes are left in doubt, with 503");
-  }
-
-  /** About one seed in six fails, and any change of timing picks other ones. */
-  @Test
-  @ExpectedToFail("writes are left in doubt")
-  void itDoesIfNoCheckpointKeepsTheDiskToItself() {
-    for (int seed = 1; seed <= 100; seed++) {
-      assertEquals(0, overloadFairDisks(seed), "writes are left in doubt, with 503");
+    for (int seed = 1; seed <= 20; seed++) {
+      scene = new Scene(seed, Feed.settings(), 3);
+      assertEquals(0, overloadSlowDisks(), "writes are left in doubt, with 503");
     }
   }
 
-  @Test
-  void itDoesSoOnMostSeeds() {
-    long[] failed =
-        LongStream.rangeClosed(1, 16).filter(seed -> overloadFairDisks(seed) > 0).toArray();
-    assertTrue(
-        failed.length < 8, "writes are left in doubt on the seeds " + Arrays.toString(failed));
-  }
-
-  private long overloadFairDisks(long seed) {
+  @ParameterizedTest
+  @MethodSource("manySeeds")
+  @Execution(ExecutionMode.CONCURRENT)
+  void itDoesIfNoCheckpointKeepsTheDiskToItself(long seed) {
     scene = new Scene(seed, Feed.settings(), 3);
     scene.world.hosts().forEach(host -> host.letSyncsTakeTurns());
-    return overloadSlowDisks();
+    assertEquals(0, overloadSlowDisks(), "writes are left in doubt, with 503");
+  }
+
+  static LongStream manySeeds() {
+    return LongStream.rangeClosed(1, 100);
   }
 
   /** Returns how many writes got 503. */

@@ -10,9 +10,10 @@ import java.util.Arrays;
  */
 final class CutPace {
   /**
-   * A commit usually takes three: a chunk's sync, the cut under way and its own. Some take seven.
+   * A commit usually takes three: a chunk's sync, the cut under way and its own. A checkpoint can
+   * triple that.
    */
-  private static final int CUTS_IN_A_COMMIT = 8;
+  private static final int CUTS_IN_A_COMMIT = 10;
 
   private final Context context;
   private final long[] gapNanos = new long[9];
@@ -41,6 +42,6 @@ final class CutPace {
   /** How long a batch may need from entering a chunk until its acknowledgement. */
   long commitNanos() {
     long usualNanos = Arrays.stream(gapNanos).sorted().toArray()[gapNanos.length / 2];
-    return Math.min(CUTS_IN_A_COMMIT * usualNanos, Tuning.REQUEST_NANOS * 2 / 3);
+    return Math.min(CUTS_IN_A_COMMIT * usualNanos, Tuning.REQUEST_NANOS * 4 / 5);
   }
 }

@@ -29,6 +29,12 @@ final class FlowQueue {
 
   private static final long MOST_COMMIT_NANOS = Tuning.SECONDS;
 
+  /**
+   * A longer commit earns no more credit. Or slow disks would get a queue of chunks, from which no
+   * write can be withdrawn.
+   */
+  private static final long MOST_CREDITED_NANOS = 650 * Tuning.MILLIS;
+
   /** What a request's time leaves for waiting here and being committed. */
   private static final long IN_TIME_NANOS = Tuning.REQUEST_NANOS - 750 * Tuning.MILLIS;
 
@@ -66,7 +72,7 @@ final class FlowQueue {
       memory.add(-bytes);
       uncommitted--;
       committedAtNanos = context.nowNanos();
-      commitNanos.add((double) Math.min(committedAtNanos - sinceNanos, MOST_COMMIT_NANOS));
+      commitNanos.add((double) Math.min(committedAtNanos - sinceNanos, MOST_CREDITED_NANOS));
       // The extra quarter lets the credit grow even where commits take far longer than tiles.
       throttle.setSpanNanos(lagNanos + (long) (commitNanos.get() * 5 / 4));
       return isOverloaded();
