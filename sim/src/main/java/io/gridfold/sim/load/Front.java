@@ -2,6 +2,7 @@ package io.gridfold.sim.load;
 
 import static io.gridfold.env.Tuning.MILLIS;
 
+import io.gridfold.admission.RefusalHold;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Buckets;
@@ -13,14 +14,17 @@ import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.Cost;
 import io.gridfold.sim.world.Hardware;
 import io.gridfold.sim.world.NodeThreads;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Stands in for a node's HTTP server: a client loop reads each request, and writes its reply. */
-record Front(Rig rig, Hardware hardware, Size size) {
-  /** A write that is refused unread is told so this late, as the real endpoint does. */
-  private static final long REFUSAL_NANOS = 500 * MILLIS;
+record Front(Rig rig, Hardware hardware, Size size, Map<Member, RefusalHold> holds) {
+  Front(Rig rig, Hardware hardware, Size size) {
+    this(rig, hardware, size, new HashMap<>());
+  }
 
   void write(Member node, Batch batch, int rows, Consumer<Reply> then) {
     serve(
@@ -29,24 +33,36 @@ record Front(Rig rig, Hardware hardware, Size size) {
         then,
         (threads, reply) -> {
           Service service = node.service().orElseThrow();
-          if (service.isStarting() || service.isFullOfWrites(batch.dataset().name())) {
-            Reply refusal = service.isStarting() ? Reply.UNAVAILABLE : Reply.OVERLOADED;
-            rig.world().after(REFUSAL_NANOS, () -> reply.accept(refusal));
+          long arrivedAtNanos = rig.world().nowNanos();
+          Consumer<Reply> held =
+              given -> {
+                if (given == Reply.OVERLOADED) {
+                  refuseLate(node, arrivedAtNanos, reply);
+                } else {
+                  reply.accept(given);
+                }
+              };
+          if (service.isStarting()) {
+            rig.world().after(RefusalHold.LEAST_NANOS, () -> reply.accept(Reply.UNAVAILABLE));
+          } else if (service.isFullOfWrites(batch.dataset().name())) {
+            held.accept(Reply.OVERLOADED);
           } else {
             threads.spend(Cost.ROW_PARSED, rows);
-            long refusedAtNanos = rig.world().nowNanos() + REFUSAL_NANOS;
-            Consumer<Reply> held =
-                given -> {
-                  long leftNanos = refusedAtNanos - rig.world().nowNanos();
-                  if (given == Reply.OVERLOADED && leftNanos > 0) {
-                    rig.world().after(leftNanos, () -> reply.accept(given));
-                  } else {
-                    reply.accept(given);
-                  }
-                };
             rig.client().write(node, batch, new Hearing(held));
           }
         });
+  }
+
+  /** As the real endpoint does, for each of the requests that the write stands for. */
+  private void refuseLate(Member node, long arrivedAtNanos, Consumer<Reply> reply) {
+    long now = rig.world().nowNanos();
+    RefusalHold hold = holds.computeIfAbsent(node, _ -> new RefusalHold(now));
+    long nanos = 0;
+    for (int i = 0; i < size.writeWeight(); i++) {
+      nanos = hold.nextNanos(now);
+    }
+    rig.world()
+        .after(Math.max(0, arrivedAtNanos + nanos - now), () -> reply.accept(Reply.OVERLOADED));
   }
 
   void ask(
