@@ -26,7 +26,6 @@ class CollapsesTest {
   }
 
   @Test
-  @ExpectedToFail("small queries: outage amid retries")
   void aLateFeedAfterAFloodCostsNoQuery() {
     assertMeetsItsGoals(Collapse.OUTAGE_AFTER_A_FLOOD, true);
   }

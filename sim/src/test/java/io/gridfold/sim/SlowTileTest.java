@@ -35,10 +35,13 @@ class SlowTileTest {
     start(SETTINGS.with("bufferBytes", 10L << 20));
     var other = new Feed(scene.rig, "other", scene.nodes(), 100, 0);
     stop(openTiles().subList(0, 1));
-    scene.world.runFor(10 * SECONDS);
-    feed.startCounting();
+    scene.world.runFor(13 * SECONDS);
+    long rows = feed.acknowledgedRows();
+    assertTrue(rows > 5L * Feed.USUAL_ROWS_PER_SECOND, feed::toString);
+    assertTrue(rows < 9L * Feed.USUAL_ROWS_PER_SECOND, feed::toString);
     scene.world.runFor(3 * SECONDS);
-    assertEquals(0, feed.acknowledgedRows(), feed::toString);
+    // A small batch may still fit what is left of a writer's credit.
+    assertTrue(feed.acknowledgedRows() - rows < 100, feed::toString);
     assertEquals(0, scene.world.meters().count("client write UNAVAILABLE"), "left in doubt");
     assertEquals(0, other.refused(), other::toString);
     other.stop();

@@ -233,7 +233,7 @@ final class FlowQueue {
   private boolean isPaid(Debt debt, TileProgress progress) {
     var tiles = new BitSet();
     debt.tiles.addTo(tiles);
-    int mostLate = mostLateTiles(debt);
+    int mostLate = mostLateTiles(debt, progress);
     BitSet late = progress.lateTiles(tiles, debt.cut, flow.urgency(), mostLate + 1);
     tiles.andNot(late);
     if (late.cardinality() > mostLate
@@ -251,7 +251,7 @@ final class FlowQueue {
    * Only recent rows go on without tiles. In a flood they wait for those that are nearly as quick,
    * or the busiest would fall ever further behind.
    */
-  private int mostLateTiles(Debt debt) {
+  private int mostLateTiles(Debt debt, TileProgress progress) {
     long now = context.nowNanos();
     if (!flow.urgency().isRecent()
         || !lateTiles.hasRoom()
@@ -262,7 +262,7 @@ final class FlowQueue {
     }
     var owed = new BitSet();
     addOwedTiles(owed);
-    return owed.cardinality() / LateTiles.ONE_IN;
+    return progress.countServing(owed) / LateTiles.ONE_IN;
   }
 
   /**

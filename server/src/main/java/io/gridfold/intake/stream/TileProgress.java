@@ -208,7 +208,7 @@ final class TileProgress {
   }
 
   /**
-   * The load that these tiles' nodes have for such writes. Live ones go by most of a tile's
+   * The load that these tiles' nodes have for such writes. Recent ones go by most of a tile's
    * replicas, since queries can pass a single slow one over, and leave out the busiest tiles. All
    * others go by the busiest node.
    */
@@ -219,7 +219,7 @@ final class TileProgress {
             .filter(load -> load >= 0)
             .sorted()
             .toArray();
-    int passedOver = urgency == Urgency.LIVE ? loads.length / LateTiles.ONE_IN : 0;
+    int passedOver = urgency.isRecent() ? loads.length / LateTiles.ONE_IN : 0;
     return loads.length == 0 ? 0 : loads[loads.length - 1 - passedOver];
   }
 
@@ -227,7 +227,7 @@ final class TileProgress {
     double[] loads = new double[tile.replicas().size()];
     Arrays.setAll(loads, i -> budgetOf(tile.replicas().get(i)).load(urgency));
     Arrays.sort(loads);
-    int passedOver = urgency == Urgency.LIVE ? loads.length / 2 : 0;
+    int passedOver = urgency.isRecent() ? loads.length / 2 : 0;
     return loads.length == 0 ? 0 : loads[loads.length - 1 - passedOver];
   }
 
@@ -262,6 +262,11 @@ final class TileProgress {
     }
     holder.leftBehind |= now - holder.awaitedSinceNanos > LEAVE_BEHIND_NANOS;
     return !holder.leftBehind;
+  }
+
+  /** How many of these tiles are waited for at all. */
+  int countServing(BitSet tiles) {
+    return (int) tiles.stream().filter(id -> serving(id) != null).count();
   }
 
   /** No query waits for a tile that is only planned, or lacks readings. */
