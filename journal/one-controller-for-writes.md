@@ -55,6 +55,28 @@ So the quick controller alone made that case worse. It let the feed run until th
 | a live feed at 70% of the limit, beside twice the limit that is 30 s old: its p99 | one flow, so it is refused alike | 596 ms if delayed rows yield only while live batches wait; under 200 with the tiles' lag as their load |
 | 16 small nodes with slow links keep up from the eighth second | failed on most seeds | holds on ten. Probably by the shorter of two streams |
 
+## Slow disks
+
+With syncs of 150 ms, the credit grew until a commit took 1.3 s, and a write that is in a chunk cannot be withdrawn. So a checkpoint left writes in doubt. These have disks that take turns, on 16 seeds:
+
+| a commit earns credit for | a write is withdrawn with this left | seeds with a 503 | thousand rows in 10 s |
+| --- | --- | --- | --- |
+| 1 s | 8 gaps between cuts | 11; 8 before the throttle | 86 to 103 |
+| 1 s | 10 gaps | 2 | 82 to 99 |
+| 800 ms | 8 gaps | 2 | 81 to 97 |
+| 650 ms | 8 gaps | none; 1 of 100 | 77 to 92 |
+| **650 ms** | **10 gaps** | none of 100 | 75 to 95 |
+| 550 ms | 8 gaps | none | 40 to 85 |
+
+The last row shows the price: once even a prompt commit takes longer than the credit's span, the credit falls to its least. That now happens at about 0.9 s, and did at 1.3. The slowest acknowledgements come near the deadline, so about one seed in some hundreds will still fail.
+A checkpoint that keeps every disk for 3 s still leaves writes in doubt on two seeds of five. No admission can mend that.
+
+## Refusals cost the network
+
+On 30 machines past their limit, the clients sent each refused write again at once. Refusals grew to 90,000 a second, or 6 GB of bodies, and the stored rows fell from 9.4 million to 3. So past 250 a second a node holds each 429 for longer, up to 1.5 s (`RefusalHold`).
+By arithmetic that cuts them to a third. **It has not run on those machines.** In `two-floods` the retries took 71 s with it and 75 without.
+A held refusal keeps a connection, so a client that shares its connections has its fresh writes wait up to three times as long for one.
+
 ## Wrong guesses
 
 - **The feed's share of the cores is a sound floor.** On a real node at its limit, applying and folding took 0.15 to 0.35 of the cores, and least when folding was starved. So the old floor of a third hardly ever let a flood be slowed. Cold code, on the other hand, makes a usual feed seem several times its share. The floor is now a rate, and the share only bounds it.
@@ -63,3 +85,20 @@ So the quick controller alone made that case worse. It let the feed run until th
 - **Folding's backlog can count in proportion.** Its usual level then cost 4% of the rows. It counts by its square.
 - **A low load means room.** After a stall of 600 ms it was low because nothing had come, and the rate shot up. A gap now counts as two spans at most.
 - **Delayed rows can always have their own credit.** While the ledger stood still they were sent to writers that were full of live ones, which `fullWritersAreAskedForRoomAndSentNoRows` showed.
+- **Every tile that a batch touches counts towards the quarter.** Planned ones did too, so a bulk load passed over its only serving tile, and left it 4 s behind as queries began.
+- **Delayed rows should go by the busiest node.** One node often has most of the searches. They were then held to their floor with 1.3 of 6 cores idle, and `two-floods` took 71 s over its retries. Going by most replicas made that 60, and limits of 70% and 0.85 for 60% and 0.75 made it 56. The old rules took 32 s, and refused 1,423 queries.
+- **Tighter limits on memory or on the searches would mend `outage-after-a-flood`.** Six sets failed alike on two seeds, with a p99 of about a second in the second half minute. Going by most replicas, and tiles that are divided singly, came in between those runs and the passing ones, so its cause is not known. Seed 1 now has 130 and 89 ms, from 485 and 209.
+
+## Out of reach
+
+**`theLoadIsHeldTenSecondsAfterTwoFloods`** stays an expected failure. When its flood stops, the clients hold about 38 million rows in 9,500 writes, and share 384 connections with the live feed. Either the backlog is stored in 10 s, which takes twice the limit,
+or it is refused so quickly that a connection is always free. With a retry every 250 ms, that is 38,000 refusals a second of four requests each, or 6.7 of the 6 cores for HTTP alone. Both designs that ran miss it: one flow for all recent rows, and delayed rows apart.
+Fresh rows can go first only if their sender has connections of its own, or heeds `Retry-After`.
+
+## Not built
+
+| what | gain |
+| --- | --- |
+| telling a delayed write from its first lines | It is parsed whole before it is refused: about 200 µs for a thousand rows |
+| counting seals in the feed's share | Rows out of order cost three times as much there as in applying and folding, so the floor lets in too many |
+| a node's limit for one write in the map | A write of over 4 MiB still asks every node, once in 5 s for each gateway |
