@@ -13,7 +13,7 @@ class RefusalHoldTest {
   @Test
   void aFloodIsHeldForLongerButOnlyWhileItLasts() {
     assertEquals(500 * MILLIS, lastHold(100, 10));
-    assertEquals(1_500 * MILLIS, lastHold(2_000, 60), 5.0 * MILLIS);
+    assertEquals(1_500.0 * MILLIS, (double) lastHold(2_000, 60), 5.0 * MILLIS);
     assertEquals(500 * MILLIS, lastHold(100, 2));
   }
 
