@@ -83,3 +83,16 @@ Three open bugs got tests of their own: [a copy's pace](bugs/copy-exceeds-its-pa
 | three scripts of mixed folders that went from three nodes to one | `TwoForksTest.soIsAPartOfAFolder` mixes folders among three and five nodes, but only in the simulation |
 
 **A second defence makes a test idle without failing it,** and so does a change that turns its nodes into another kind. Only running the planted bugs shows that, and CI only compiles them.
+
+## An increment with slabs was small by luck
+
+`IncrementTest` held increments with slabs to three times the added rows, on one seed. Only segments promise that, since a head's rows share the cut of its newest.
+The seed began to fail with no change to cuts. On other seeds the build from before failed too:
+
+| seeds with slabs | failed | of those, by hundreds of rows |
+| --- | --- | --- |
+| before, 65 | 31 | 3 |
+| after, 64 | 36 | 6 |
+
+Most miss by a few rows, such as 13 for 4. On the failing seed the new tile took over from a time in the past and was handed nearly all rows, which its head most likely took. Without slabs none of 40 seeds failed, though 7 took over in the past.
+No seed missed a row. With slabs the test now requires that on ten seeds, and that the moves add nothing to an increment. The old limit is expected to fail.
