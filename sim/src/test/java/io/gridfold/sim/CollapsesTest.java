@@ -64,7 +64,7 @@ class CollapsesTest {
   }
 
   @Test
-  @ExpectedToFail("small queries: ms of failures")
+  @ExpectedToFail("live writes: ms of failures")
   void requestsWorkFifteenSecondsAfterAPowerLoss() {
     assertMeetsItsGoals(Collapse.SLOW_AFTER_POWER_LOSS, true);
   }

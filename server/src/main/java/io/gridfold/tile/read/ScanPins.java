@@ -45,6 +45,7 @@ final class ScanPins {
     /** Null once it has ended. A cursor on an earlier value must be dropped. */
     @Nullable Scannable version;
 
+    private final int dataset;
     private final Key key;
     private final Box clip;
 
@@ -57,7 +58,8 @@ final class ScanPins {
     /** The part of those that neither the next pin of its tile has, nor the store. */
     private long ownBytes;
 
-    private Pin(Key key, Box clip, TileVersion version, Follower follower) {
+    private Pin(int dataset, Key key, Box clip, TileVersion version, Follower follower) {
+      this.dataset = dataset;
       this.key = key;
       this.clip = clip;
       this.version = version;
@@ -103,14 +105,20 @@ final class ScanPins {
 
   /** Throws {@link OutdatedException} if it is too late to hold the version. */
   Pin add(long cut, Share share, TileVersion version, Follower follower) {
-    var pin = new Pin(new Key(share.tile(), cut), share.clip(), version, follower);
+    int dataset = Objects.requireNonNull(tiles.replica(share.tile())).tile.shape().dataset();
+    var pin = new Pin(dataset, new Key(share.tile(), cut), share.clip(), version, follower);
     pins.computeIfAbsent(pin.key, _ -> new ArrayList<>(1)).add(pin);
     spiller.later();
     return pin;
   }
 
-  long oldestCut() {
-    return pins.keySet().stream().mapToLong(Key::cut).min().orElse(Long.MAX_VALUE);
+  long oldestCut(int dataset) {
+    return pins.values().stream()
+        .flatMap(List::stream)
+        .filter(pin -> pin.dataset == dataset)
+        .mapToLong(pin -> pin.key.cut)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   void leave(Pin pin) {

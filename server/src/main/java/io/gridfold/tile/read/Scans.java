@@ -91,6 +91,9 @@ public final class Scans {
 
   private final Leases<NavigableMap<Integer, Held>> reads;
 
+  /** A read's end may overtake its other messages, which would then pin a version for nobody. */
+  private final Leases<Boolean> ended;
+
   public Scans(Context context, Tiles tiles) {
     this.context = context;
     this.tiles = tiles;
@@ -98,11 +101,12 @@ public final class Scans {
     evictor = new Pacer(context.loop(), () -> Tiles.TICK_NANOS, this::dropIdleCursors);
     pins = new ScanPins(context, tiles, memory, this::dropStaleCursors);
     reads = new Leases<>(context.loop(), 30 * Tuning.SECONDS, this::letGo);
+    ended = new Leases<>(context.loop(), Tuning.REQUEST_NANOS, _ -> {});
   }
 
-  /** The lowest cut at which a scan holds a version, or the highest number. */
-  public long oldestCut() {
-    return pins.oldestCut();
+  /** The lowest cut at which a scan holds a version of a dataset, or the highest number. */
+  public long oldestCut(int dataset) {
+    return pins.oldestCut(dataset);
   }
 
   /** Deletes what a crash has left. */
@@ -121,6 +125,9 @@ public final class Scans {
             ask.cut(),
             from,
             () -> {
+              if (ended.renew(from, ask.read()) != null) {
+                return;
+              }
               var held = reads.put(from, ask.read(), new TreeMap<>());
               List<Result> results =
                   ask.shares().stream()
@@ -143,9 +150,13 @@ public final class Scans {
 
   public void onEnd(NodeId from, long read) {
     reads.end(from, read);
+    ended.put(from, read, true);
   }
 
   public void onNextPage(NodeId from, NextPage ask) {
+    if (ended.renew(from, ask.read()) != null) {
+      return;
+    }
     var shares = reads.put(from, ask.read(), new TreeMap<>());
     reads.renew(from, ask.read());
     Outcome outcome =

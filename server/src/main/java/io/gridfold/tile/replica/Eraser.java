@@ -13,7 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongSupplier;
+import java.util.function.IntToLongFunction;
 
 /**
  * This node's share of erasing. It has the replicas sort, two at a time, wakes them for the drop,
@@ -29,7 +29,7 @@ public final class Eraser {
   private final Context context;
   private final Tiles tiles;
   private final IntakeLog log;
-  private final LongSupplier oldestScanCut;
+  private final IntToLongFunction oldestScanCut;
 
   /** When this node first saw each dataset's open pass. */
   private final Map<Pass, Long> seenAtNanos = new HashMap<>();
@@ -40,7 +40,7 @@ public final class Eraser {
   private long seenMapCut;
   private long lastDropCut;
 
-  public Eraser(Context context, Tiles tiles, IntakeLog log, LongSupplier oldestScanCut) {
+  public Eraser(Context context, Tiles tiles, IntakeLog log, IntToLongFunction oldestScanCut) {
     this.context = context;
     this.tiles = tiles;
     this.log = log;
@@ -106,7 +106,11 @@ public final class Eraser {
       open.computeIfPresent(
           replica.tile.shape().dataset(), (_, pass) -> holdsUp(replica, pass) ? null : pass);
     }
-    finished = open.values().stream().filter(this::isGone).map(Pass::stageCut).toList();
+    finished =
+        open.entrySet().stream()
+            .filter(one -> isGone(one.getKey(), one.getValue()))
+            .map(one -> one.getValue().stageCut())
+            .toList();
     sortSome();
   }
 
@@ -124,8 +128,9 @@ public final class Eraser {
   }
 
   /** After the drop, the readings may still be in the buffer's files, or be kept for an export. */
-  private boolean isGone(Pass pass) {
-    return pass.dropCut() == 0 || (log.isPurged() && oldestScanCut.getAsLong() >= pass.dropCut());
+  private boolean isGone(int dataset, Pass pass) {
+    return pass.dropCut() == 0
+        || (log.isPurged() && oldestScanCut.applyAsLong(dataset) >= pass.dropCut());
   }
 
   private void sortSome() {
