@@ -124,3 +124,4 @@ One machine cannot give three nodes 16 GiB and a disk each while other work goes
 | What gives way first when 30 machines of four cores start into 24 x, and once ten minutes are stored? One machine carries a sixth of that | 30 servers, and 48 cores of load |
 | With reads kept on warm replicas, and full tiles that go on one at a time, is 4 x held through a change of tiles and a retention's trims? | three servers, and eight cores of load |
 | With one controller for writes, and tiles that divide a few at a time, do the thirty still collapse? | 30 servers, and 48 cores of load |
+| With the larger heap and the one controller for writes, is 4 x held, and how full is that heap? | three servers, and eight cores of load |
