@@ -78,7 +78,7 @@ At 4 x only a tile's keeper has all 19 minutes in memory. One that was 15 ms beh
 Those reads pushed out the pages that applying needs, which put more replicas behind. A share now waits 80 ms for a warm replica that is behind, and a refusal no longer costs that replica its later reads.
 
 A second run (0f94042a) had both this and tiles that go on one at a time, with `tile-max-rows` at 140 million so that all twelve did. Searches that ran past 5 ms took under 0.05 cores a node in most periods of 10 s, against 0.1 to 0.45.
-The changes of tile passed unnoticed, apart from those that began at a time in the past and so needed a hand-over. Of its 40 periods of 10 s, 21 had a p99 within 50 ms and 33 within 100. It was ended before its check of the answers, since the disks were nearly full.
+The changes of tile passed unnoticed, apart from closed tiles that were halved for their late rows, which has since been fixed. Of its 40 periods of 10 s, 21 had a p99 within 50 ms and 33 within 100. It was ended before its check of the answers, since the disks were nearly full.
 
 ### The hot index's heap
 
@@ -95,7 +95,7 @@ These are three alternate runs each on one quiet machine, with boxes three times
 | **40 ms** | 21,600; 25,900; 19,800 | 22,800; 20,700; 12,700 | 185; 189; 203 |
 | 15 ms | 24,200; 16,200; 12,100 | 14,500; 9,960; 11,300 | 93; 176; 151 |
 
-The short line lost, probably because it runs dry between rounds. Its patch is two constants of `QueryGate`. The slow refusals are those that had waited 120 ms in the line, so that is now 80.
+The short line lost, probably because it runs dry between rounds. Its patch is two constants of `QueryGate`. The slow refusals are those that had waited 120 ms in the line, so that is now 80, which has not been timed.
 A ramp was level at 11,000 to 13,300 in these runs, on code that was still being compiled. I had hoped to make a refusal cheaper by not parsing it, but a profile showed that its cost is mostly the socket's calls.
 
 ## Slower machines, and thirty of them
@@ -110,6 +110,7 @@ A ramp was level at 11,000 to 13,300 in these runs, on code that was still being
 
 **What stands in the way of 24 x.** The machines have about 85 cores left after their tunnels and hosts, and the slowest has under 2. Past that limit, the refusals keep the collapse going: `bench` resends at once, so 90,000 bodies of 70 KB were refused each second.
 The stores then used 0.1 cores a node, and the clients' sockets 0.6. The load machines' own tunnels were at 87% of a core. None of these four runs reached its check of the answers.
+The last two had a kernel that boxed a vector, which made some edges three to ten times as dear, so they understate the queries. Misplaced tiles have since come to move a tenth at a time, and refusals to be held for longer. Neither has run there.
 
 On the thirty, figures of clients are those of one load machine, times six. The network's tunnel takes about one of each machine's four cores.
 
