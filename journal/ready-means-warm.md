@@ -39,6 +39,12 @@ The sudden start, on three nodes of four cores:
     bin/gridfold bench --cores 0-3,4-7,8-11 --load-cores 12-31 --memory 13g --check 1 --warm-up 0 --query-connections 3000 \
       --sides 3 --preload 5s --scale 4 --phases 2s:0,5s:15000,5s:15000,5s:15000,8s:15000
 
+On a quiet EPYC, with under a minute stored, 99% and 97% of the first 10 s were good, and the load was held from the fifth second; [a third run](#the-compilers-priority) left no result. The feed was whole, and no checked answer was wrong.
+Earlier builds had 8 to 47% [with much the same command](the-lane-and-the-gate.md#figures), on another day. **No run alternated with an earlier release.**
+
+An empty cluster (`--scale 3 --preload 0 --phases 10s,5s,10s`) missed its target in all six runs. Five refused writes, one of those queries too, and from 15 s on the queries' p99 was 52 to 57 ms.
+That was before [the heap was touched](#fresh-memory) and before a heavy feed began on many tiles, and it has not been run since.
+
 ## What each change gains by itself
 
 ### Less inlining
