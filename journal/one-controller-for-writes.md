@@ -55,6 +55,32 @@ So the quick controller alone made that case worse. It let the feed run until th
 | a live feed at 70% of the limit, beside twice the limit that is 30 s old: its p99 | one flow, so it is refused alike | 596 ms if delayed rows yield only while live batches wait; under 200 with the tiles' lag as their load |
 | 16 small nodes with slow links keep up from the eighth second | failed on most seeds | holds on ten. Probably by the shorter of two streams |
 
+## On real processes
+
+Three nodes of four cores and 13g ran on a quiet EPYC, alternately, under one generator. The limit of 2.4 million rows a second is an older figure, and was not searched for again. The later build had `--warm-up off`, and **differs by many other commits too.**
+
+    bin/gridfold bench --cores 0-3,4-7,8-11 --load-cores 12-31 --memory 13g --seed 31 --preload 2m --warm-up 20s --feed-limit 2.4e6 --phases 20s:2000:250%,20s,25s --timeline 5s
+
+Every run was ended after 140 s, so **no answer was checked.** The generator was late in some phases. Shares are worked out from the timeline.
+
+| | 08a80a8b | 6efaa433 | target |
+| --- | --- | --- | --- |
+| stored in the flood, of the limit | 60%; 77%; 77% | 86%; 81%; 77% | 90% |
+| good queries in it | 86%; 89%; 94% | 96%; 93%; 94% | 95% |
+| million rows a second in the next 45 s | 1.15; 1.37; 1.43 | 1.03; 1.28; 1.29 | |
+| good queries then | 94%; 93%; 93% | 97%; 98%; 97% | |
+| the backlog was gone by then | in none | in none | level 10 s after it |
+| million rows a second in the preload's first 10 s | 0.55; 1.26; 1.37 | 2.95; 3.08; 3.24 | no slower |
+
+**The targets are missed, and the gain is far smaller than in the simulation.** The backlog drains a tenth more slowly, since it gives way. The preload's gain is probably that of the first tiles and of less inlining.
+
+- The first 5 s store 2.8 to 2.9 million a second, and seconds 10 to 15 only 1.4 to 1.5, while the rows are still in order. The cause was not traced. So 2.4 million may be more than these nodes hold for 20 s.
+- Acknowledgements stop for 250 to 590 ms at a time, and the queries' p99 is about as long, with a median of 10 to 35 ms. On a single node the load was low during such stalls, so no pacing would end them. The collector is the first suspect; its log was not read.
+- A flood of 20 s leaves 80 million rows at the client, which gives up its place in the queue for a connection after 10 s. From then on the rows come in no order, whatever a node admits, and cost about twice as much. Fresh writes wait those 10 s too.
+- From 30 to 35 s only 0.4 to 0.5 million are stored. Probably the delayed flow begins at its least rate, and needs seconds to rise.
+
+A preload at four times the load had begun at 0.45 million a second with 429s. On one node the first 8 s had a lone tile on cold code, and its 480,000 open rows were then more than the gateways' second of queue. Late writes now have two seconds. That preload was not timed again.
+
 ## Slow disks
 
 With syncs of 150 ms, the credit grew until a commit took 1.3 s, and a write that is in a chunk cannot be withdrawn. So a checkpoint left writes in doubt. These have disks that take turns, on 16 seeds:
