@@ -32,8 +32,9 @@ So the bug was real on real nodes, and is gone. The first row is the lesson: ove
 
 ## Results
 
-**No loss and no wrong answer was found.** 17 records, on successive builds, hold 33 million acknowledged rows, about 445,000 answers, 91 faults, 183 erasures of which 86 were lifted, and 8 restores.
-Most of the answers came in floods. About one in a thousand could only be bounded, or not be judged, for writes in doubt or a moving horizon. The last of the 17 ran on 6efaa433, with 8.5 million rows, 40,000 answers and 13 faults.
+**No loss and no wrong answer was found.** 20 records, on successive builds, hold 40 million acknowledged rows, about 700,000 answers, 100 faults, 219 erasures of which 104 were lifted, and 14 restores.
+Most of the answers came in floods. Under one in a thousand could only be bounded, or not be judged, for writes in doubt or a moving horizon.
+Three ran on 6efaa433, with 15 million rows: the race above, an upgrade from 0.5.1, and default thresholds with the warm-up. A short one of 280,000 rows and five faults ran after the last change, d1057fd7.
 
 The examples of both features and about 200 edges were also tried on three nodes: bad bodies, limits, odd ids, narrowed tokens, `recover`, and a search of the disks for an erased id. DuckDB agreed on `sensors`, and on 1.2 million rows exported as CSV, NDJSON and Parquet.
 0.5.1 refuses the new folders, and leaves them whole.
@@ -42,6 +43,7 @@ The examples of both features and about 200 edges were also tried on three nodes
 | --- | --- |
 | After a lifting, the next write on each open connection gets 503 | the rule for [late requests](../docs/reference.md#late-requests). A resend is stored |
 | A write that the node sent twice, around the start of an erasure, reports `erased` for rows that its first sending stored | those rows then go with the erasure's other matches |
+| A write that shared its cut with a lifting still had its match left out, and said so | the manual says "after `lifted_cut`". The checker had followed the first design's "from", and was changed |
 | Three requests for `sensors`, over 60,000 ids at most, got 413 on nodes of 1g and 1500m | probably because each id was in many tiles, and is tallied in each |
 | Sound nodes gave 429 and a few 503s outside any fault | the first seconds of cold nodes, floods, and once a leader that kept being elected anew after all had restarted. The machine had two to seven runnable threads for each core, so none of these was traced further |
 | A few `sensors` and `with=sensors` got 429 for memory on sound nodes of 1500m or less | probably several large ones at once |
