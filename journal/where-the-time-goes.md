@@ -84,7 +84,7 @@ The changes of tile passed unnoticed, apart from closed tiles that were halved f
 
 In that run one node dropped **half of its pool** within 20 s, and did not load it again for 30. 2,700 queries got 429. The pool had room, so it was the heap's share: fronts may take seven eighths of it, and slabs are dropped until the rest fits.
 By arithmetic the fronts take about 790 MiB at 4 x and the slabs 250 to 300, of 1,090. That node's checkpoints were slow, which keeps ended slabs' tables of sensors longer. The whole heap had 2.0 of 3.9 GB alive.
-A large node's index now has 1,365 MiB, at the cost of a seventh of the other shares. **That cause is reasoned, and the change has not run at this size.** Dropping gigabytes to free megabytes remains possible, and the new gauge `hot_heap_bytes` would show it.
+A large node's index now has 1,365 MiB, at the cost of a seventh of the other shares. **That cause is reasoned, and my arithmetic was too high:** a later run had 730 to 765 MiB while it was level, and up to 1,050 once its feed was out of order. Dropping gigabytes to free megabytes remains possible, and the new gauge `hot_heap_bytes` would show it.
 
 ### The gate's line in overload
 
@@ -98,11 +98,28 @@ These are three alternate runs each on one quiet machine, with boxes three times
 The short line lost, probably because it runs dry between rounds. Its patch is two constants of `QueryGate`. The slow refusals are those that had waited 120 ms in the line, so that is now 80, which has not been timed.
 A ramp was level at 11,000 to 13,300 in these runs, on code that was still being compiled. I had hoped to make a refusal cheaper by not parsing it, but a profile showed that its cost is mostly the socket's calls.
 
+## All changes together, against 0.5.1
+
+These are d1057fd7 and 9f9458ca, alternately on one quiet machine, three times each. Each began with an empty cluster, so **under a minute was stored.** Two of 0.5.1's runs were cut off, and some of its lines were lost.
+
+| | 0.5.1 | d1057fd7 |
+| --- | --- | --- |
+| straight into 3 x: good of 6,000 a second, in the first 10 s | 310; lost; lost | 5,970; 5,970; 5,970 |
+| attempts to write that were refused then | 6,300; lost; lost | none |
+| p99 from 15 to 20 s; and to 25, in ms | 6,030 wherever it was kept | 48, 52, 51; 17, 12, 14 |
+| the feed of 4 x, and a sudden 15,000 wide boxes a second: good in the first 10 s | 0; 120; 0 | 15,000; 14,900; 15,000 |
+| then 48,000: good in its second 5 s | 0; 0; 0 | 24,100; 33,300; 32,400 |
+| a 429's p99 then, in ms, with the client's queue | none; 4,590; none | **1,460; 881; 303** |
+| million rows a second then, of 1.6 | 0.81; 1.26; 0.48 | 1.65; 1.53; 1.51 |
+
+No checked answer was wrong. The refusals miss their 150 ms by far, and more than in the longer runs above. Whether the flood's first seconds or a change causes that is not known.
+
 ## Slower machines, and thirty of them
 
 | run | build | result |
 | --- | --- | --- |
 | three machines about 1.5 times slower, an empty dataset, straight into 4 x | 08a80a8b, with the new numbering | **Collapse.** They store 1.9 million rows a second in order, but stayed at 1.0. Time-outs scrambled the feed, so 30% of its rows became side rows and 8% repeats |
+| three such machines, with 18 minutes stored and a retention of 20.5 | d1057fd7 | **No minute was held.** The first missed 68,000 queries or more, and the next three had p99 129, 660 and 1,540 ms on 8 to 10 cores. Searches still reached the files. From the fourth minute the disks of 24 GB were all but full, and from the fifth the feed collapsed and did not recover. A row took 11.1 bytes. No answer was checked |
 | 30 machines of four cores, an empty cluster, straight into the feed of 24 x | 1b7c0bd8 | **Collapse,** at about half of the feed, for the three minutes that it ran |
 | the same, with a ramp from 4 x to 24 x in two minutes | 1b7c0bd8 | Nothing was refused up to 21.5 x, at a p99 of 80 to 150 ms, on 43 cores and 34 tiles. Then ten tiles were divided in one entry, and it **collapsed** for good. A busy node's gateway acknowledged 15,000 rows a second while its stores took 100,000 repeats |
 | the empty cluster again, with one controller for writes and 60 first tiles | 4dfd5f27, nearly | It stored the whole feed for a minute, but never the backlog of its first seconds. Then the whole layer was placed anew, twice, and it sank to two thirds |

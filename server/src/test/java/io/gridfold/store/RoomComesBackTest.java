@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,7 +63,7 @@ class RoomComesBackTest {
     BruteForce.verify(last, held, Box.ALL, random);
     assertFalse(deletedButMapped().isEmpty());
     tick(1);
-    assertEquals(List.of(), deletedButMapped());
+    assertEquals(List.of(), onceCleaned(0));
     assertThrows(
         OutdatedException.class, () -> last.aggregate(Box.ALL, Buckets.of(Box.ALL), new Totals(1)));
   }
@@ -73,7 +74,7 @@ class RoomComesBackTest {
     store.retain(Box.ALL.during(0, 1));
     tick(1 + Mappings.LINGER_TICKS);
     assertEquals(0, store.size().rows());
-    assertEquals(List.of(), deletedButMapped());
+    assertEquals(List.of(), onceCleaned(0));
     assertThrows(OutdatedException.class, before::hold);
   }
 
@@ -100,11 +101,11 @@ class RoomComesBackTest {
       assertTrue(deletedButMapped().stream().anyMatch(file -> file.contains("locator")));
       delete();
       tick(3 * Mappings.LINGER_TICKS);
-      assertEquals(firstFiles, deletedButMapped().size());
+      assertEquals(firstFiles, onceCleaned(firstFiles).size());
       BruteForce.verify(first, firstRows, Box.ALL, random);
     }
     tick(1);
-    assertEquals(List.of(), deletedButMapped());
+    assertEquals(List.of(), onceCleaned(0));
     assertEquals(List.of(), damage);
   }
 
@@ -143,6 +144,17 @@ class RoomComesBackTest {
     while (!tasks.isEmpty()) {
       tasks.poll().run();
     }
+  }
+
+  /**
+   * A mapping that the collector has already taken is unmapped by the JDK's own thread, a moment
+   * later. This waits for that thread, and starts no collection.
+   */
+  private List<String> onceCleaned(int expected) throws IOException {
+    for (int i = 0; i < 20 && deletedButMapped().size() > expected; i++) {
+      LockSupport.parkNanos(50_000_000);
+    }
+    return deletedButMapped();
   }
 
   private List<String> deletedButMapped() throws IOException {
