@@ -95,7 +95,7 @@ These are three alternate runs each on one quiet machine, with boxes three times
 | **40 ms** | 21,600; 25,900; 19,800 | 22,800; 20,700; 12,700 | 185; 189; 203 |
 | 15 ms | 24,200; 16,200; 12,100 | 14,500; 9,960; 11,300 | 93; 176; 151 |
 
-The short line lost, probably because it runs dry between rounds. Its patch is two constants of `QueryGate`. The slow refusals are those that had waited 120 ms in the line, so that is now 80, which has not been timed.
+The short line lost, probably because it runs dry between rounds. Its patch is [two constants](../experiments/time/short-line.patch). The slow refusals are those that had waited 120 ms in the line, so that is now 80, which has not been timed.
 A ramp was level at 11,000 to 13,300 in these runs, on code that was still being compiled. I had hoped to make a refusal cheaper by not parsing it, but a profile showed that its cost is mostly the socket's calls.
 
 ## All changes together, against 0.5.1
