@@ -6,8 +6,8 @@ import static io.gridfold.env.Tuning.SECONDS;
 /**
  * Tells overload from a burst, or from a node that is slow for a moment. All make a line long. It
  * is overload once the line is past what a burst may be, or many clients have given up, and it has
- * not shrunk by a twentieth within a span. It ends when nothing has been refused for a while. Its
- * owner's lock guards it.
+ * not shrunk by a twentieth within a span. It ends when nothing has been refused for a while, and
+ * it has left time to spare. Its owner's lock guards it.
  */
 final class Overload {
   // A burst is up to so many arrivals while the line stays long, and up to such a wait.
@@ -22,8 +22,15 @@ final class Overload {
 
   static final long CALM_NANOS = 500 * MILLIS;
 
+  /** A load that only just fits would begin a burst again and again, and each is answered late. */
+  private static final long SPARE_NANOS = CALM_NANOS / 2;
+
   private boolean on;
   private long refusedAtNanos;
+
+  /** The time that each thread has spent on this line since then. */
+  private long servedNanos;
+
   private boolean wasLong;
 
   // Since the line was last short.
@@ -48,6 +55,11 @@ final class Overload {
 
   void onRefused(long nowNanos) {
     refusedAtNanos = nowNanos;
+    servedNanos = 0;
+  }
+
+  void onServed(long nanos) {
+    servedNanos += nanos;
   }
 
   /**
@@ -57,7 +69,7 @@ final class Overload {
    */
   void look(boolean isLong, int length, int allLengths, long waitNanos, long nowNanos) {
     if (on) {
-      on = nowNanos - refusedAtNanos < CALM_NANOS;
+      on = nowNanos - refusedAtNanos < Math.max(CALM_NANOS, servedNanos + SPARE_NANOS);
     } else if (isLong && !wasLong) {
       arrivals = 0;
       abandoned = 0;
@@ -69,7 +81,7 @@ final class Overload {
       boolean pastBurst =
           allLengths > FEW && (arrivals >= BURST_QUERIES || waitNanos > BURST_NANOS);
       on = length > 0.95 * spanAtLength && (pastBurst || abandoned > FEW);
-      refusedAtNanos = nowNanos;
+      onRefused(nowNanos);
       beginSpan(length, nowNanos);
     }
     wasLong = isLong && !on;

@@ -9,14 +9,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The one place where small searches wait, a client's and a peer's alike. One is under way for each
+ * The place where small searches wait, a client's and a peer's alike. One is under way for each
  * core. Tokens get equal time, and so do the datasets of one token. Each line is served in order.
  *
  * <p>A burst waits, and is answered whole. A token in {@link Overload} keeps a short line, and the
- * rest is refused at once, since a refusal that waits holds a client's connection. Any thread may
- * call.
+ * rest is refused at once, since a refusal that waits holds a client's connection. Queries for
+ * tiles elsewhere wait for the main loop at a second gate, by the same rules. Any thread may call.
  */
 public final class QueryGate {
   /** A line with a longer wait is long. In overload, that is all the line there is. */
@@ -59,11 +60,11 @@ public final class QueryGate {
   }
 
   private final Loop loop;
-  private final QueryLoops threads;
+  private final int threads;
+  private final Runnable queueTurn;
   private final int most;
   private final Rota<TokenLine> tokens = new Rota<>(TokenLine::new);
   private final AtomicInteger expected = new AtomicInteger();
-  private final Runnable turn = this::runNext;
 
   /** The turns that the threads have yet to take. There is one for each search, or more. */
   private int turns;
@@ -74,11 +75,20 @@ public final class QueryGate {
   private volatile long meanCostNanos;
   private volatile boolean overloaded;
 
-  public QueryGate(Loop loop, QueryLoops threads, long memoryBytes) {
+  /** The time that the main loop has given to other work since its last turn, though more waited. */
+  private long yieldedNanos;
+
+  /** Its turns are taken by the threads for searches, or without those by the main loop. */
+  public QueryGate(Loop loop, @Nullable QueryLoops searchers, long memoryBytes) {
     this.loop = loop;
-    this.threads = threads;
+    Runnable turn = this::runNext;
+    threads = searchers == null ? 1 : searchers.count();
+    queueTurn =
+        searchers == null
+            ? new LoopTurns(loop, turn, nanos -> yieldedNanos = nanos)::add
+            : () -> searchers.queue(turn);
     long fitting = HeapShare.WAITING_SEARCHES.of(memoryBytes) / HEAP_BYTES_A_SEARCH;
-    most = Math.clamp(fitting, 2 * Overload.FEW, 1_024 * Math.max(4, threads.count()));
+    most = Math.clamp(fitting, 2 * Overload.FEW, 1_024 * Math.max(4, threads));
   }
 
   /** How long it would take to search all that waits. */
@@ -95,8 +105,12 @@ public final class QueryGate {
   private long ahead(Asker asker) {
     return tokens.find(asker.token()) instanceof TokenLine token
             && token.datasets.find(asker.dataset()) instanceof DatasetLine dataset
-        ? shareOf(Math.min(token.size, (long) dataset.size * token.datasets.sharers()))
+        ? ahead(token, dataset)
         : 0;
+  }
+
+  private long ahead(TokenLine token, DatasetLine dataset) {
+    return shareOf(Math.min(token.size, (long) dataset.size * token.datasets.sharers()));
   }
 
   /** The same behind so many of one token's. */
@@ -105,12 +119,12 @@ public final class QueryGate {
   }
 
   private long timeFor(long searches) {
-    return searches * meanCostNanos / threads.count();
+    return searches * meanCostNanos / threads;
   }
 
   /** How long each thread has spent on searches so far, its waits for a core included. */
   public synchronized long busyNanos() {
-    return searchedNanos / threads.count();
+    return searchedNanos / threads;
   }
 
   public boolean isOverloaded() {
@@ -128,7 +142,7 @@ public final class QueryGate {
           && token.datasets.find(asker.dataset()) instanceof DatasetLine dataset)) {
         return false;
       }
-      long ahead = ahead(asker);
+      long ahead = ahead(token, dataset);
       if (timeFor(ahead) > TARGET_NANOS) {
         token.overload.onRefused(loop.nanoTime());
         dataset.floods = true;
@@ -185,7 +199,7 @@ public final class QueryGate {
       sweeping = true;
     }
     if (needsTurn) {
-      threads.queue(turn);
+      queueTurn.run();
     }
     if (needsSweep) {
       loop.schedule(SWEEP_NANOS, this::sweep);
@@ -219,7 +233,10 @@ public final class QueryGate {
     search.run();
     long nanos = loop.nanoTime() - startedAtNanos;
     synchronized (this) {
+      nanos += yieldedNanos;
+      yieldedNanos = 0;
       searchedNanos += nanos;
+      token.overload.onServed(nanos / threads);
       token.debtNanos += nanos;
       dataset.debtNanos += nanos;
       meanCostNanos =
@@ -255,20 +272,21 @@ public final class QueryGate {
       }
     }
     long waitNanos = timeFor(shareOf(token.size));
+    boolean wasOn = token.overload.isOn();
     token.overload.look(longestNanos > TARGET_NANOS, token.size, size, waitNanos, now);
+    // Later on a line is kept short at its end, so no refusal has waited.
+    boolean shortens = token.overload.isOn() && !wasOn;
     for (DatasetLine dataset : token.datasets.all()) {
       dataset.floods &= token.overload.isOn();
-      int dropped = 0;
       while (dataset.searches.peek() instanceof Waiting oldest
           && (now - oldest.search.deadlineNanos() > 0
-              || (token.overload.isOn() && now - oldest.sinceNanos > 2 * TARGET_NANOS))) {
+              || (shortens && timeFor(ahead(token, dataset)) > TARGET_NANOS))) {
         late.add(dataset.searches.remove().search);
         token.overload.onRefused(now);
-        dropped++;
+        token.datasets.remove(dataset, 1);
+        tokens.remove(token, 1);
+        size--;
       }
-      token.datasets.remove(dataset, dropped);
-      tokens.remove(token, dropped);
-      size -= dropped;
     }
     token.datasets.forgetEmpty(dataset -> !dataset.floods);
   }

@@ -1,6 +1,7 @@
 package io.gridfold.query;
 
 import io.gridfold.admission.Asker;
+import io.gridfold.admission.TileWindows;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.api.Service;
@@ -50,7 +51,11 @@ public final class QueryGateway {
     final long bucketBytes;
     final MemoryQueue.Claim claim;
     @Nullable Scatter scatter;
+    TileWindows.@Nullable Window window;
     int restarts;
+
+    /** The longest line that a replica has reported. */
+    long waitNanos;
 
     /** Whether the try before this one met only replicas that were busy. */
     boolean wasOnlyBusy;
@@ -75,6 +80,7 @@ public final class QueryGateway {
 
   private final Set<Admitted> reads = new LinkedHashSet<>();
   private final Map<Long, Admitted> byScatter = new HashMap<>();
+  private final TileWindows windows = new TileWindows();
   private final MemoryQueue memory;
   private final Pacer sweeper;
   final LongConsumer restartsCounter;
@@ -106,6 +112,7 @@ public final class QueryGateway {
   public void onResults(NodeId from, Results results) {
     Admitted read = byScatter.get(results.read());
     if (read != null && read.scatter != null) {
+      read.waitNanos = Math.max(read.waitNanos, results.waitNanos());
       read.scatter.onResults(from, results);
       check(read);
     }
@@ -189,7 +196,7 @@ public final class QueryGateway {
     if (reads.size() <= MAX_READS && read.claim.trySet(bytes)) {
       return true;
     }
-    onReplicaFull(read.large);
+    onFull(read, read.large);
     read.question
         .future()
         .completeExceptionally(
@@ -198,10 +205,26 @@ public final class QueryGateway {
     return false;
   }
 
-  private void onReplicaFull(boolean large) {
+  private void onFull(Admitted read, boolean large) {
     if (large) {
       aggregator.largeReads().onReplicaFull();
+    } else {
+      read.waitNanos = Long.MAX_VALUE;
+      windows.onRefused(read.question.asker(), context.nowNanos());
     }
+  }
+
+  /** A small query goes by the window of its newest tile, if that has one. */
+  private boolean fitsWindow(Admitted read, List<Share> shares) {
+    if (read.large || read.restarts > 0 || shares.isEmpty() || shares.size() > Read.SMALL_SHARES) {
+      return true;
+    }
+    var window = windows.of(read.question.asker(), shares.getLast().tile(), context.nowNanos());
+    if (window != null && !window.enter()) {
+      return false;
+    }
+    read.window = window;
+    return true;
   }
 
   private void begin(Admitted read) {
@@ -232,6 +255,12 @@ public final class QueryGateway {
       refuse(read, refusal);
       return;
     }
+    if (!fitsWindow(read, shares)) {
+      onFull(read, false);
+      aggregator.onTurnedAway();
+      refuse(read, tooManyQueries());
+      return;
+    }
     long shareBytes = (long) HEAP_BYTES_A_SHARE * Math.max(0, shares.size() - Read.SMALL_SHARES);
     if (charge(read, read.bucketBytes + shareBytes)) {
       var request = new Scatter.Request(read.question, read.deadlineNanos, read.large);
@@ -255,7 +284,7 @@ public final class QueryGateway {
       read.question.finish(scatter.id);
       forget(read);
     } else if (scatter != null && scatter.state() == Scatter.State.REFUSED) {
-      onReplicaFull(scatter.large);
+      onFull(read, scatter.large);
       refuse(read, tooManyQueries());
     } else if (scatter != null && scatter.state() == Scatter.State.STUCK) {
       restartsCounter.accept(1);
@@ -268,6 +297,10 @@ public final class QueryGateway {
   private void forget(Admitted read) {
     reads.remove(read);
     read.claim.set(0);
+    if (read.window != null) {
+      read.window.leave(read.waitNanos);
+      read.window = null;
+    }
     endScatter(read);
   }
 

@@ -13,6 +13,7 @@ import io.gridfold.env.QueryLoops;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,6 +106,7 @@ class QueryGateTest {
     int prompt;
     int refused;
     int refusedLate;
+    int refusedWaiting;
 
     Client(String token, String dataset, long costNanos) {
       asker = Asker.of(token, dataset);
@@ -144,7 +146,7 @@ class QueryGateTest {
     }
 
     void forget() {
-      served = prompt = refused = refusedLate = 0;
+      served = prompt = refused = refusedLate = refusedWaiting = 0;
     }
   }
 
@@ -187,6 +189,7 @@ class QueryGateTest {
     @Override
     public void refuse() {
       from.refused++;
+      from.refusedWaiting += ageNanos() > 0 ? 1 : 0;
       from.refusedLate += ageNanos() > 150 * MILLIS ? 1 : 0;
     }
   }
@@ -295,6 +298,29 @@ class QueryGateTest {
     assertTrue(client.served > 900, client.served + " were served");
   }
 
+  /** Folding comes in waves, so a load near the capacity fits in one second and not in the next. */
+  @Test
+  void aLullInOverloadBeginsNoNewBurst() {
+    client.offer(3_000, 3);
+    client.forget();
+    for (int wave = 0; wave < 5; wave++) {
+      client.offer(1_000, 0.7);
+      client.offer(2_000, 1);
+    }
+    assertEquals(client.served, client.prompt);
+    assertEquals(0, client.refusedLate);
+  }
+
+  @Test
+  void aStallInOverloadRefusesNoneThatHasWaited() {
+    client.offer(3_000, 3);
+    client.forget();
+    core.stall(120 * MILLIS);
+    client.offer(3_000, 1);
+    assertEquals(0, client.refusedWaiting);
+    assertEquals(client.served, client.prompt);
+  }
+
   /** Its backlog would otherwise grow in the client, where no answer is prompt. */
   @Test
   void aFloodOnFewConnectionsIsRefusedToo() {
@@ -325,6 +351,20 @@ class QueryGateTest {
     client.forget();
     client.offer(3_000, 2);
     assertTrue(client.prompt >= 1_990, client.prompt + " were prompt");
+  }
+
+  @Test
+  void otherWorkOfTheMainLoopGoesBeforeALineThatWaitsForIt() {
+    var outward = new QueryGate(core, null, 1L << 30);
+    client.costNanos = MILLIS / 4;
+    for (int i = 0; i < 100; i++) {
+      outward.enter(new Query(client, REQUEST_NANOS));
+    }
+    var servedBefore = new AtomicInteger();
+    core.execute(() -> servedBefore.set(client.served));
+    pass(1);
+    assertEquals(4, servedBefore.get());
+    assertEquals(100, client.served);
   }
 
   @Test

@@ -2,8 +2,8 @@ package io.gridfold.sim.load;
 
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +14,6 @@ class FloodedGatewaysTest {
 
   /** They answer 15,000 a second. */
   @Test
-  @ExpectedToFail("live writes: flood")
   void aFloodOfQueriesForOtherNodesCostsNoLiveWrite() {
     try (var site = new Site(new World(1), SIZE)) {
       site.preload(SIZE.rowsPerSecond(), 200);
@@ -22,9 +21,12 @@ class FloodedGatewaysTest {
       site.dashboards.setRate(28_000);
       site.world.runFor(4 * SECONDS);
       var goals = new Goals();
-      goals.writes(site.run("flood", 2), 0.99, Goals.QUICK_MILLIS);
+      Phase flood = site.run("flood", 2);
+      goals.writes(flood, 0.99, Goals.QUICK_MILLIS);
       site.finish();
       assertEquals(List.of(), goals.misses());
+      assertTrue(flood.smallQueries.succeeded > 2 * 15_000);
+      assertTrue(flood.smallQueries.millis(0.9) < Goals.QUICK_MILLIS);
     }
   }
 }
