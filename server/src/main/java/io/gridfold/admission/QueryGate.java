@@ -75,7 +75,9 @@ public final class QueryGate {
   private volatile long meanCostNanos;
   private volatile boolean overloaded;
 
-  /** The time that the main loop has given to other work since its last turn, though more waited. */
+  /**
+   * The time that the main loop has given to other work since its last turn, though more waited.
+   */
   private long yieldedNanos;
 
   /** Its turns are taken by the threads for searches, or without those by the main loop. */
