@@ -4,8 +4,10 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The shapes of the vectors that the vector forms use. None of their methods takes or returns a
- * vector: the compiler does not always inline one, and then puts each vector on the heap.
+ * The shapes of the vectors that the vector forms use. These keep three rules, since the compiler
+ * may otherwise put vectors on the heap (journal/vectors-on-the-heap.md). Species and operators are
+ * constants. No method takes or returns a vector, and no field holds one. Within a loop, no branch
+ * but a loop's own test passes over a use of a vector.
  */
 final class Species {
   static final VectorSpecies<Integer> INTS =

@@ -25,10 +25,9 @@ import jdk.incubator.vector.VectorSpecies;
  * bytes, a shift and a mask. Columns of up to 16 bits load half a vector, which touches fewer cache
  * lines. Those of over 32 bits are left to the scalar form.
  *
- * <p>No method takes or returns a vector, since a call that is not inlined would box it. That is
- * why the loops repeat each other. The compiler would broadcast a number again in each turn of a
- * loop, so the busiest loops load their constants, or add them to a zero that they have loaded. A
- * sum that only one side of a branch adds to may be boxed too.
+ * <p>The loops repeat each other to keep the rules of {@link Species}. The compiler would broadcast
+ * a number again in each turn of a loop, so the busiest loops load their constants, or add them to
+ * a zero that they have loaded.
  */
 final class VectorPackedKernels implements PackedKernels {
   private static final VectorSpecies<Integer> INTS = Species.INTS;
@@ -307,8 +306,10 @@ final class VectorPackedKernels implements PackedKernels {
       SCALAR.sift(scans, firstScan, endScan, filters, passing, least, most, totals);
     } else if (filters == 0 && widest <= SHORT_WIDTH && passing.ranges.length > 0) {
       siftShorts(scans, firstScan, endScan, passing.ranges, least, most, totals);
+    } else if (filters < 2) {
+      siftByOne(scans, firstScan, endScan, filters, passing.bits, least, most, totals);
     } else {
-      siftInts(scans, firstScan, endScan, filters, passing.bits, least, most, totals);
+      siftByTwo(scans, firstScan, endScan, passing.bits, least, most, totals);
     }
   }
 
@@ -401,8 +402,11 @@ final class VectorPackedKernels implements PackedKernels {
         totals, count, sums.reduceLanes(ADD), 0, min >> Short.SIZE, max >> Short.SIZE);
   }
 
-  /** Each tag looks up its two bits with permutations, so any set of tags costs the same. */
-  private static void siftInts(
+  /**
+   * Each tag looks up its two bits with permutations, so any set of tags costs the same. With no
+   * filter, it takes one that every row passes.
+   */
+  private static void siftByOne(
       long[] scans,
       int firstScan,
       int endScan,
@@ -437,7 +441,104 @@ final class VectorPackedKernels implements PackedKernels {
       ByteVector tagPicks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * tagWidth);
       IntVector tagShifts = IntVector.fromArray(INTS, SHIFTS, LANES * tagWidth);
       IntVector tagMask = IntVector.fromArray(INTS, MASKS, LANES * tagWidth);
-      long firstColumn = filters < 1 ? 0 : scans[at + FIRST_FILTER + COLUMN];
+      long firstColumn = scans[at + (filters == 0 ? NUMBERS : FIRST_FILTER + COLUMN)];
+      int firstWidth = Packed.widthOf(firstColumn);
+      long firsts = Packed.address(firstColumn, from & -ALIGNED_ROWS);
+      ByteVector firstPicks =
+          ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * firstWidth);
+      IntVector firstShifts = IntVector.fromArray(INTS, SHIFTS, LANES * firstWidth);
+      IntVector firstMask = IntVector.fromArray(INTS, MASKS, LANES * firstWidth);
+      IntVector firstLeast = zero.add((int) scans[at + FIRST_FILTER + LEAST] ^ SIGN);
+      int passing = filters == 0 ? -1 : (int) scans[at + FIRST_FILTER + MORE];
+      IntVector firstMore = zero.add(passing ^ SIGN);
+      IntVector last = zero.add((until - from - 1) ^ SIGN);
+      IntVector ranks = IntVector.fromArray(INTS, INT_LANES, 0).sub(from & (ALIGNED_ROWS - 1));
+      for (long row = from & -ALIGNED_ROWS; row < until && from < until; row += LANES) {
+        IntVector number =
+            picks
+                .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, numbers, ORDER))
+                .reinterpretAsInts()
+                .lanewise(LSHR, shifts)
+                .and(mask);
+        IntVector tag =
+            tagPicks
+                .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, tags, ORDER))
+                .reinterpretAsInts()
+                .lanewise(LSHR, tagShifts)
+                .and(tagMask);
+        IntVector word = tag.lanewise(LSHR, 5);
+        IntVector high = tag.lanewise(LSHR, TagSet.LOW_BITS);
+        IntVector verdicts =
+            word.selectFrom(firstTags)
+                .blend(word.selectFrom(laterTags), none.lt(word.and(TagSet.LOW_INTS / 2)))
+                .lanewise(LSHR, tag)
+                .and(high.lanewise(LSHR, 5).selectFrom(highTags).lanewise(LSHR, high))
+                .and(1);
+        IntVector first =
+            firstPicks
+                .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, firsts, ORDER))
+                .reinterpretAsInts()
+                .lanewise(LSHR, firstShifts)
+                .and(firstMask);
+        verdicts = verdicts.blend(none, firstMore.lt(first.sub(firstLeast)));
+        verdicts = verdicts.blend(none, last.lt(ranks).or(more.lt(number.sub(least))));
+        IntVector taken = number.and(zero.sub(verdicts));
+        sums = sums.add(taken);
+        highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
+        mins = mins.min(most.blend(number, none.lt(verdicts)));
+        maxes = maxes.max(taken);
+        counts = counts.add(verdicts);
+        ranks = ranks.add(LANES);
+        firsts += (long) STRIDE * firstWidth;
+        tags += (long) STRIDE * tagWidth;
+        numbers += (long) STRIDE * width;
+      }
+    }
+    long sum = join(sums.reduceLanes(ADD), highs.reduceLanes(ADD));
+    ScalarPackedKernels.put(
+        totals,
+        counts.reduceLanes(ADD),
+        sum,
+        0,
+        mins.reduceLanes(VectorOperators.MIN),
+        maxes.reduceLanes(VectorOperators.MAX));
+  }
+
+  private static void siftByTwo(
+      long[] scans,
+      int firstScan,
+      int endScan,
+      int[] bits,
+      int leastNumber,
+      int mostNumber,
+      long[] totals) {
+    int width = Packed.widthOf(scans[SCAN_WORDS * firstScan + NUMBERS]);
+    IntVector none = IntVector.zero(INTS);
+    IntVector most = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+    IntVector sums = none;
+    IntVector highs = none;
+    IntVector mins = most;
+    IntVector maxes = none;
+    ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
+    IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
+    IntVector mask = IntVector.fromArray(INTS, MASKS, LANES * width);
+    IntVector zero = IntVector.fromArray(INTS, MASKS, 0);
+    IntVector least = zero.add(leastNumber ^ SIGN);
+    IntVector more = zero.add((mostNumber - leastNumber) ^ SIGN);
+    IntVector firstTags = IntVector.fromArray(INTS, bits, 0);
+    IntVector laterTags = IntVector.fromArray(INTS, bits, TagSet.LOW_INTS - LANES);
+    IntVector highTags = IntVector.fromArray(INTS, bits, TagSet.LOW_INTS);
+    IntVector counts = none;
+    for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
+      int from = (int) scans[at + FROM];
+      int until = (int) scans[at + UNTIL];
+      long numbers = Packed.address(scans[at + NUMBERS], from & -ALIGNED_ROWS);
+      int tagWidth = Packed.widthOf(scans[at + TAGS]);
+      long tags = Packed.address(scans[at + TAGS], from & -ALIGNED_ROWS);
+      ByteVector tagPicks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * tagWidth);
+      IntVector tagShifts = IntVector.fromArray(INTS, SHIFTS, LANES * tagWidth);
+      IntVector tagMask = IntVector.fromArray(INTS, MASKS, LANES * tagWidth);
+      long firstColumn = scans[at + FIRST_FILTER + COLUMN];
       int firstWidth = Packed.widthOf(firstColumn);
       long firsts = Packed.address(firstColumn, from & -ALIGNED_ROWS);
       ByteVector firstPicks =
@@ -446,7 +547,7 @@ final class VectorPackedKernels implements PackedKernels {
       IntVector firstMask = IntVector.fromArray(INTS, MASKS, LANES * firstWidth);
       IntVector firstLeast = zero.add((int) scans[at + FIRST_FILTER + LEAST] ^ SIGN);
       IntVector firstMore = zero.add((int) scans[at + FIRST_FILTER + MORE] ^ SIGN);
-      long secondColumn = filters < 2 ? 0 : scans[at + SECOND_FILTER + COLUMN];
+      long secondColumn = scans[at + SECOND_FILTER + COLUMN];
       int secondWidth = Packed.widthOf(secondColumn);
       long seconds = Packed.address(secondColumn, from & -ALIGNED_ROWS);
       ByteVector secondPicks =
@@ -478,24 +579,20 @@ final class VectorPackedKernels implements PackedKernels {
                 .lanewise(LSHR, tag)
                 .and(high.lanewise(LSHR, 5).selectFrom(highTags).lanewise(LSHR, high))
                 .and(1);
-        if (filters > 0) {
-          IntVector first =
-              firstPicks
-                  .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, firsts, ORDER))
-                  .reinterpretAsInts()
-                  .lanewise(LSHR, firstShifts)
-                  .and(firstMask);
-          verdicts = verdicts.blend(none, firstMore.lt(first.sub(firstLeast)));
-        }
-        if (filters > 1) {
-          IntVector second =
-              secondPicks
-                  .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, seconds, ORDER))
-                  .reinterpretAsInts()
-                  .lanewise(LSHR, secondShifts)
-                  .and(secondMask);
-          verdicts = verdicts.blend(none, secondMore.lt(second.sub(secondLeast)));
-        }
+        IntVector first =
+            firstPicks
+                .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, firsts, ORDER))
+                .reinterpretAsInts()
+                .lanewise(LSHR, firstShifts)
+                .and(firstMask);
+        verdicts = verdicts.blend(none, firstMore.lt(first.sub(firstLeast)));
+        IntVector second =
+            secondPicks
+                .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, seconds, ORDER))
+                .reinterpretAsInts()
+                .lanewise(LSHR, secondShifts)
+                .and(secondMask);
+        verdicts = verdicts.blend(none, secondMore.lt(second.sub(secondLeast)));
         verdicts = verdicts.blend(none, last.lt(ranks).or(more.lt(number.sub(least))));
         IntVector taken = number.and(zero.sub(verdicts));
         sums = sums.add(taken);

@@ -76,18 +76,18 @@ final class VectorRowKernels implements RowKernels {
     LongVector highs = sums;
     LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
     LongVector maxes = LongVector.broadcast(LONGS, Long.MIN_VALUE);
-    for (int row = 0; row < rows; row += LONGS.length()) {
+    for (int first = 0; first < rows; first += Long.SIZE) {
+      long word = marks[first >>> 6];
       // A small region holds few of a tail's rows.
-      if (marks[row >>> 6] == 0) {
-        row += Long.SIZE - LONGS.length();
-        continue;
+      int end = word == 0 ? first : Math.min(rows, first + Long.SIZE);
+      for (int row = first; row < end; row += LONGS.length()) {
+        VectorMask<Long> in = VectorMask.fromLong(LONGS, word >>> row);
+        LongVector value = LongVector.fromArray(LONGS, values, from + row);
+        sums = sums.add(value, in);
+        highs = highs.add(value.lanewise(VectorOperators.ASHR, 32), in);
+        mins = mins.lanewise(VectorOperators.MIN, value, in);
+        maxes = maxes.lanewise(VectorOperators.MAX, value, in);
       }
-      VectorMask<Long> in = VectorMask.fromLong(LONGS, marks[row >>> 6] >>> row);
-      LongVector value = LongVector.fromArray(LONGS, values, from + row);
-      sums = sums.add(value, in);
-      highs = highs.add(value.lanewise(VectorOperators.ASHR, 32), in);
-      mins = mins.lanewise(VectorOperators.MIN, value, in);
-      maxes = maxes.lanewise(VectorOperators.MAX, value, in);
     }
     // AVX2 cannot reduce longs to an extreme, and the stand-in for that allocates.
     for (long step = 1; step < LONGS.length(); step *= 2) {

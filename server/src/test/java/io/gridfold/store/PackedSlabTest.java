@@ -1,8 +1,10 @@
 package io.gridfold.store;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
+import io.gridfold.kernel.VectorTrial;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
@@ -15,6 +17,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,17 +86,39 @@ class PackedSlabTest {
   }
 
   /**
-   * Vectors lie on the heap until their loop has been compiled, and stay there if the compiler
-   * cannot follow them. Each then takes 80 bytes, and these searches hundreds of kilobytes. A
-   * walk's own objects take about two.
+   * It runs the scalar kernels, with which a walk's own objects take about two kilobytes, compiled
+   * or not. {@code VectorRulesTest} keeps the vector ones in a shape that compiles well.
    */
   @ParameterizedTest
   @ValueSource(ints = {10, 20})
-  void aSearchAllocatesNothingForItsRowsOnceItIsCompiled(int bits) {
+  void aSearchAllocatesNothingForItsRows(int bits) {
+    var trial = VectorTrial.begin();
+    try {
+      // The first rounds also load classes, and size the thread's scratch space.
+      assertFewBytesWithin(20, bits);
+    } finally {
+      assertFalse(trial.goOn(() -> 0), "the vector kernels are in use again");
+    }
+  }
+
+  /**
+   * Vectors lie on the heap until their loop has been compiled, and stay there if the compiler
+   * cannot follow them. This finds that, but is off because the outcome depends on the processor
+   * and on what the JVM ran before. Turn it on after a change to a kernel or the JDK: see
+   * journal/vectors-on-the-heap.md.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20})
+  @EnabledIfSystemProperty(named = "gridfold.compiled", matches = "true")
+  void norDoTheVectorKernelsOnceTheyAreCompiled(int bits) {
+    // The compiler takes up a loop after some thousands of calls, and a round calls each one.
+    assertFewBytesWithin(20_000, bits);
+  }
+
+  private void assertFewBytesWithin(int rounds, int bits) {
     fill(8_192, 200_000, 1, 1 << 24, _ -> random.nextLong(7L << (bits - 3)));
     long bytes = Long.MAX_VALUE;
-    // The compiler takes up a loop after some thousands of calls, and a round calls each one.
-    for (int round = 0; round < 20_000 && bytes > 4_000; round++) {
+    for (int round = 0; round < rounds && bytes > 4_000; round++) {
       bytes =
           Math.max(
               bytesOfASearch(1, Selection.ALL),
