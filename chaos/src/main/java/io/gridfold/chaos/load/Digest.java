@@ -29,7 +29,7 @@ final class Digest {
   }
 
   /** Takes a line of CSV. No sensor that was sent needs quotes. */
-  void add(String line) {
+  Row add(String line) {
     String[] fields = line.split(",", -1);
     if (fields.length != (tagged ? 7 : 5)) {
       throw new IllegalArgumentException("not a reading: " + line);
@@ -46,6 +46,7 @@ final class Digest {
     if (row.isBeacon()) {
       beacons.set(Math.toIntExact(~row.sensor()));
     }
+    return row;
   }
 
   Event.Read toEvent(Call call, Query query) {

@@ -8,6 +8,7 @@ import io.gridfold.chaos.history.Event;
 import io.gridfold.chaos.history.Narrowing;
 import io.gridfold.chaos.history.Part;
 import io.gridfold.chaos.history.Part.Summary;
+import io.gridfold.chaos.history.Promise;
 import io.gridfold.chaos.history.Query;
 import io.gridfold.chaos.history.Query.Kind;
 import java.math.BigInteger;
@@ -19,7 +20,7 @@ import java.util.SplittableRandom;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Asks questions by car. A reply of {@code sensors} is recorded as the aggregates that it implies,
+ * Asks questions by car, and for percentiles. A reply of {@code sensors} is recorded as the aggregates that it implies,
  * so the checker judges it as it does any other answer. Any thread may call it.
  */
 record Dispatchers(Readers readers, int readingsPerSecond) {
@@ -40,6 +41,9 @@ record Dispatchers(Readers readers, int readingsPerSecond) {
             nowMs
                 - random.nextLong(1, Math.clamp(MOST_ROWS * 1_000 / readingsPerSecond, 2, 30_000)),
             nowMs);
+    if (random.nextInt(3) == 0) {
+      tally(node, recent);
+    }
     List<Long> seen = list(node, recent, random);
     if (seen.isEmpty()) {
       return;
@@ -56,6 +60,34 @@ record Dispatchers(Readers readers, int readingsPerSecond) {
               node,
               Query.of(Kind.EXPORT, dataset, Box.WORLD, nowMs - 600_000, Query.OPEN).of(cars));
     }
+  }
+
+  /**
+   * Asks for percentiles and sensors just after an export of the same readings. The checker judges
+   * that export and the totals. Nothing leaves the dataset, so equal counts then mean equal rows.
+   */
+  private void tally(Target node, Query query) {
+    var rows = new ArrayList<Row>();
+    Event.Read export =
+        readers.digest(
+            node,
+            Query.of(Kind.EXPORT, query.dataset(), query.box(), query.fromMs(), query.toMs()),
+            rows::add);
+    readers.history().add(export);
+    readers.ask(
+        node,
+        query,
+        Distribution.PARAMETERS,
+        reply -> {
+          JsonNode window = reply.required("windows").required(0);
+          if (export.call().ok()
+              && window.required("count").longValue() == rows.size()
+              && !new Distribution(rows).isShownBy(window)) {
+            readers
+                .history()
+                .incident(Promise.ANSWERS_ARE_EXACT, reply + " is not of the rows of " + export);
+          }
+        });
   }
 
   /** Returns the sensors whose own rows it has recorded. */

@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import io.gridfold.chaos.fleet.Row;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -34,14 +36,20 @@ record Readers(Api api, History history) {
   private static final long TURN_E7 = 3_600_000_000L;
 
   Call ask(Target node, Query query) {
+    return ask(node, query, "", _ -> {});
+  }
+
+  /** With further parameters, whose figures the listener finds in the reply. */
+  Call ask(Target node, Query query, String further, Consumer<JsonNode> listener) {
     List<Part> parts = new ArrayList<>();
     Call call =
         api.send(
             node,
-            api.request(node, path(query, query.cols() > 0 ? "grid" : "aggregate") + span(query)),
+            api.request(node, path(query, query.cols() > 0 ? "grid" : "aggregate") + span(query) + further),
             (_, body) -> {
               JsonNode reply = Api.JSON.readTree(body.readAllBytes());
               parts.addAll(Replies.parts(query, reply));
+              listener.accept(reply);
               return reply.required("cut").longValue();
             });
     history.add(new Event.Read(call, query, parts, List.of()));
@@ -113,6 +121,10 @@ record Readers(Api api, History history) {
 
   /** Exports, and leaves the recording to the caller. */
   Event.Read digest(Target node, Query query) {
+    return digest(node, query, _ -> {});
+  }
+
+  Event.Read digest(Target node, Query query, Consumer<Row> listener) {
     var digest = new Digest();
     Call call =
         api.send(
@@ -122,7 +134,7 @@ record Readers(Api api, History history) {
               BufferedReader lines = lines(body);
               digest.begin(lines.readLine());
               for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-                digest.add(line);
+                listener.accept(digest.add(line));
               }
               return cutOf(response);
             });
