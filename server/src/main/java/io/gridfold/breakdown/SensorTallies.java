@@ -14,6 +14,9 @@ final class SensorTallies {
   private static final int FEW_SLOTS = 1 << 14;
   private static final int MOST_SLOTS = 1 << 20;
 
+  /** It is odd. A car that drives along several roads so keeps its entry for each. */
+  private static final int SLOTS_APART = 0x9E37_79B9;
+
   final DistinctSensors sensors = new DistinctSensors();
   SensorSums sums;
 
@@ -25,7 +28,7 @@ final class SensorTallies {
 
   private int named;
 
-  /** By a code's low bits, the entry that was last added to. */
+  /** By the low bits of a code and a bucket, the entry that was last added to. */
   private int[] recent = {};
 
   SensorTallies(int buckets, boolean withLast) {
@@ -46,7 +49,7 @@ final class SensorTallies {
   }
 
   int entry(int bucket, int code) {
-    int slot = code & (recent.length - 1);
+    int slot = (code + bucket * SLOTS_APART) & (recent.length - 1);
     int entry = recent[slot];
     if (entry < named || !sums.isOf(entry, bucket, code)) {
       entry = sums.make(bucket, code);

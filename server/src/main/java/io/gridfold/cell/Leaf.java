@@ -247,17 +247,20 @@ final class Leaf {
     return numbers[column];
   }
 
-  /** The same as below for a coordinate, the value or the tags, but only right for listed rows. */
+  /** The same as below for any column but sensors and layers, but only right for listed rows. */
   long[] decode(int column, int[] listed, int count) {
     // One row by itself costs as much as about eight of a whole column.
-    if (8 * count > rows || column == ordered || bits[column] == 0) {
+    if (8 * count > rows || bits[column] == 0) {
       return decode(column);
     }
     long[] fields = roomFor(column);
     long step = column == VALUE ? valueStep() : 1;
     for (int i = 0; i < count; i++) {
-      fields[listed[i]] =
-          bases[column] + step * Planes.get(planes(column), strips, bits[column], listed[i]);
+      long number =
+          column == ordered
+              ? Ascending.get(planes(column), strips, bits[column], listed[i])
+              : Planes.get(planes(column), strips, bits[column], listed[i]);
+      fields[listed[i]] = bases[column] + step * number;
     }
     return fields;
   }

@@ -8,7 +8,6 @@ import io.gridfold.reading.Scan;
 import io.gridfold.reading.SensorSet;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.walk.RowFilter;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
@@ -60,20 +59,30 @@ final class RunScan {
         .iterator();
   }
 
-  private StoredRows rowsIn(Leaf leaf) {
-    long[] codes = leaf.decode(Leaf.SENSOR);
-    Work.SENSOR_DECODED.count(leaf.rows());
+  private int listWanted(long[] codes, int rows) {
+    wanted = wanted.length < rows ? new int[rows] : wanted;
+    int least = wantedCodes == null ? 0 : wantedCodes.nextSetBit(0);
+    int span = wantedCodes == null ? Integer.MAX_VALUE : wantedCodes.length() - least;
     int listed = 0;
-    for (int row = 0; row < leaf.rows(); row++) {
-      if (wantedCodes == null || wantedCodes.get((int) codes[row])) {
-        wanted = listed < wanted.length ? wanted : Arrays.copyOf(wanted, leaf.rows());
+    for (int row = 0; row < rows; row++) {
+      int code = (int) codes[row];
+      // For one sensor, the first test is all that nearly every row needs.
+      if (Integer.compareUnsigned(code - least, span) < 0
+          && (wantedCodes == null || wantedCodes.get(code))) {
         wanted[listed++] = row;
       }
     }
+    return listed;
+  }
+
+  private StoredRows rowsIn(Leaf leaf) {
+    long[] codes = leaf.decode(Leaf.SENSOR);
+    Work.SENSOR_DECODED.count(leaf.rows());
+    int listed = listWanted(codes, leaf.rows());
     if (listed == 0) {
       return StoredRows.NONE;
     }
-    long[] times = leaf.decode(Leaf.TIME);
+    long[] times = leaf.decode(Leaf.TIME, wanted, listed);
     long[] layers = leaf.decode(Leaf.LAYER);
     int count = 0;
     for (int i = 0; i < listed; i++) {

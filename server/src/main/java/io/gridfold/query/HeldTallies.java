@@ -53,8 +53,8 @@ final class HeldTallies {
     if (tile.wereDropped() || bytes > mostBytes) {
       return new Refusal(
           Refusal.Reason.TOO_LARGE,
-          "this has more distinct pairs of window and %s than the nodes' memory takes; ask for a smaller place or a shorter time, or raise --memory"
-              .formatted(asked.bySensor() ? "sensor" : "value"));
+          "this has more distinct %s than the nodes' memory takes, where each counts once for every window and tile that has it; ask for a smaller place or a shorter time, or raise --memory"
+              .formatted(asked.bySensor() ? "sensors" : "values"));
     }
     if (closed || !claim.trySet(bytes)) {
       return QueryGateway.tooManyQueries();

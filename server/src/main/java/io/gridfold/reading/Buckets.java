@@ -1,5 +1,6 @@
 package io.gridfold.reading;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -81,6 +82,13 @@ public record Buckets(
         .map(lons ->
             new Buckets(lons, latEdgesE7, timeEdgesMillis, selection, asked, fold, breakdown))
         .toList();
+  }
+
+  /** The same question for a part of its time. It keeps all its buckets, and some are empty. */
+  public Buckets during(long fromMillis, long untilMillis) {
+    long[] times = new long[timeEdgesMillis.length];
+    Arrays.setAll(times, at -> Math.clamp(timeEdgesMillis[at], fromMillis, untilMillis));
+    return new Buckets(lonEdgesE7, latEdgesE7, times, selection, asked, fold, breakdown);
   }
 
   public int columns() {

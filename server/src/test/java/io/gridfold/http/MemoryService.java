@@ -69,6 +69,7 @@ public final class MemoryService implements Service {
   final List<String> calls = new CopyOnWriteArrayList<>();
   public final List<CompletableFuture<?>> held = new CopyOnWriteArrayList<>();
   public final AtomicInteger queries = new AtomicInteger();
+  public volatile List<Buckets> lastParts = List.of();
   public final AtomicInteger pages = new AtomicInteger();
   public final AtomicInteger openExports = new AtomicInteger();
   public volatile String clusterId = "00c0ffee00c0ffee";
@@ -156,6 +157,7 @@ public final class MemoryService implements Service {
   public CompletableFuture<Answer> aggregate(
       String dataset, List<Buckets> parts, String token, long waitedNanos) {
     queries.incrementAndGet();
+    lastParts = parts;
     return answer(() -> {
       List<Totals> totals = parts.stream().map(part -> scan(find(dataset), part)).toList();
       return new Answer(

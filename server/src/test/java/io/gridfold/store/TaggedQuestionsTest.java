@@ -124,6 +124,7 @@ class TaggedQuestionsTest {
           var _ = rig.store.current().packed(Box.ALL, series);
         }
         verify(series);
+        verify(series.during(HOUR + other * HOUR / 2, HOUR + (other + 2) * HOUR / 2));
         var fold =
             new Fold(
                 List.of(3, 50, 1_000).get(other), 7, new long[] {2 * HOUR + 1}, new int[] {0, -20});

@@ -8,6 +8,9 @@ import java.util.Arrays;
  * to three bits a row.
  */
 public final class Ascending {
+  private static final long ONES = 0;
+  private static final long ZEROS = -1;
+
   private Ascending() {}
 
   public static int lowBits(long largest, int rows) {
@@ -44,8 +47,8 @@ public final class Ascending {
   public static int rank(long[] block, int strips, int lowBits, long limit) {
     int at = lowBits * strips;
     int high = (int) (limit >>> lowBits);
-    int from = high == 0 ? 0 : zero(block, at, high - 1) - (high - 1);
-    int until = zero(block, at, high) - high;
+    int from = high == 0 ? 0 : position(block, at, ZEROS, high - 1) - (high - 1);
+    int until = position(block, at, ZEROS, high) - high;
     long low = limit & ((1L << lowBits) - 1);
     while (from < until) {
       int middle = (from + until) >>> 1;
@@ -58,12 +61,19 @@ public final class Ascending {
     return from;
   }
 
-  /** The position of the zero that has so many zeros before it. */
-  private static int zero(long[] block, int at, int before) {
+  /** One row's number. */
+  public static long get(long[] block, int strips, int lowBits, int row) {
+    long high = (long) position(block, lowBits * strips, ONES, row) - row;
+    return high << lowBits | Planes.get(block, strips, lowBits, row);
+  }
+
+  /** Where the bit of one kind lies that has so many of its kind before it. */
+  private static int position(long[] block, int at, long kind, int before) {
     int word = 0;
-    for (; Long.bitCount(~block[at + word]) <= before; word++) {
-      before -= Long.bitCount(~block[at + word]);
+    for (; Long.bitCount(kind ^ block[at + word]) <= before; word++) {
+      before -= Long.bitCount(kind ^ block[at + word]);
     }
-    return 64 * word + Long.numberOfTrailingZeros(Long.expand(1L << before, ~block[at + word]));
+    return 64 * word
+        + Long.numberOfTrailingZeros(Long.expand(1L << before, kind ^ block[at + word]));
   }
 }

@@ -6,12 +6,15 @@ import io.gridfold.env.Tuning;
 import io.gridfold.http.client.MemoryBudget;
 import io.gridfold.http.exchange.Exchange;
 import io.gridfold.http.text.HttpError;
+import io.gridfold.http.text.TimeRange;
+import io.gridfold.reading.Box;
 import io.gridfold.reading.Breakdown;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +37,8 @@ final class QuerySteps<T> {
 
   private static final int STRIPS = 4;
 
-  /** Each strip may have every sensor, which a node with less room than this cannot spare. */
-  private static final int LEAST_WORDS_FOR_STRIPS = 16 << 20;
+  /** Each piece may have every sensor, which a node with less room than this cannot spare. */
+  private static final int LEAST_WORDS_TO_DIVIDE = 16 << 20;
 
   private static final long TURN_NANOS = 5 * Tuning.MILLIS;
 
@@ -49,7 +52,9 @@ final class QuerySteps<T> {
   /** Null unless it reads every row. */
   private @Nullable LargeReads line;
 
-  private boolean hasManyRows;
+  /** Divides a part among some cores, in the way that the first count has shown to suit it. */
+  private Function<Buckets, List<Buckets>> division = List::of;
+
   private boolean isAddingUp;
 
   QuerySteps(Service service, Exchange exchange, String dataset, long waitedNanos) {
@@ -75,7 +80,9 @@ final class QuerySteps<T> {
    * which shows at once that most questions are small enough.
    */
   void beginDear(Scope scope, long[] timeEdgesMillis, Consumer<Totals> next) {
-    List<Buckets> around = scope.around(timeEdgesMillis);
+    boolean isOnePlace = scope.features() == null;
+    List<Buckets> around =
+        divide(scope.around(timeEdgesMillis), isOnePlace ? QuerySteps::byHours : List::of);
     LargeReads tallying = exchange.tallying();
     if (!tallying.admit()) {
       whole.completeExceptionally(
@@ -95,9 +102,29 @@ final class QuerySteps<T> {
                 "sensors may be chosen among %d readings, but this place and time have %d"
                     .formatted(MOST_ROWS_AROUND_SENSORS, rows));
           }
-          hasManyRows = rows > MANY_ROWS && scope.features() == null && !scope.namesSensors();
+          if (isOnePlace && isSpreadInTime(around, boxes, rows)) {
+            division = QuerySteps::byHours;
+          } else if (isOnePlace && rows > MANY_ROWS && !scope.namesSensors()) {
+            division = part -> part.strips(STRIPS);
+          }
           next.accept(spans);
         });
+  }
+
+  private static List<Buckets> byHours(Buckets part) {
+    Box whole = part.bounds();
+    return new TimeRange(whole.fromMillis(), whole.untilMillis())
+        .pieces().stream().map(piece -> part.during(piece.fromMillis(), piece.toMillis())).toList();
+  }
+
+  /** Whether no piece has over half of the rows. Strips would cost more, at their new edges. */
+  private static boolean isSpreadInTime(List<Buckets> pieces, Service.Answer counted, long rows) {
+    return pieces.size() > 2
+        && counted.totals().stream().allMatch(piece -> 2 * Figures.count(piece) <= rows);
+  }
+
+  private static List<Buckets> divide(List<Buckets> parts, Function<Buckets, List<Buckets>> way) {
+    return parts.stream().flatMap(part -> way.apply(part).stream()).toList();
   }
 
   /**
@@ -105,13 +132,8 @@ final class QuerySteps<T> {
    */
   void askTallies(List<Buckets> parts, Breakdown wanted, Consumer<Service.Answer> next) {
     Breakdown fitting = wanted.within(exchange.lease.mostBytes() / (1 + COPIES) / Long.BYTES);
-    int strips = hasManyRows && fitting.mostWords() >= LEAST_WORDS_FOR_STRIPS ? STRIPS : 1;
-    ask(
-        parts.stream()
-            .map(part -> part.with(part.fold(), fitting))
-            .flatMap(part -> part.strips(strips).stream())
-            .toList(),
-        next);
+    List<Buckets> asked = parts.stream().map(part -> part.with(part.fold(), fitting)).toList();
+    ask(fitting.mostWords() >= LEAST_WORDS_TO_DIVIDE ? divide(asked, division) : asked, next);
   }
 
   void ask(List<Buckets> parts, Consumer<Service.Answer> next) {

@@ -3,12 +3,18 @@ package io.gridfold.http.text;
 import static io.gridfold.input.text.BadInputException.quote;
 
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Hours;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** A query's {@code from <= time < to}. With no upper bound, the end is {@link Box#FOREVER}. */
 public record TimeRange(long fromMillis, long toMillis) {
+  private static final int PIECES = 4;
+
   /** Reads {@code from}, {@code to} and {@code tz} for a command, as a query's are read. */
   public static TimeRange of(Map<String, String> parameters, long nowMillis) {
     return parse(new Parameters("", parameters), nowMillis);
@@ -41,6 +47,25 @@ public record TimeRange(long fromMillis, long toMillis) {
               + ")");
     }
     return range;
+  }
+
+  /**
+   * A range of many hours in a few pieces, which as many cores can read at once. They meet at whole
+   * hours, as old files do, so no row is read twice. A short or unbounded range stays whole.
+   */
+  public List<TimeRange> pieces() {
+    long firstHour = Hours.hourOf(fromMillis);
+    long hours = Hours.hourOf(toMillis) - firstHour;
+    if (fromMillis <= 0 || toMillis == Box.FOREVER || hours <= PIECES) {
+      return List.of(this);
+    }
+    long[] edges = new long[PIECES + 1];
+    Arrays.setAll(edges, at -> (firstHour + hours * at / PIECES) * Hours.HOUR_MILLIS);
+    edges[0] = fromMillis;
+    edges[PIECES] = toMillis;
+    return IntStream.range(0, PIECES)
+        .mapToObj(at -> new TimeRange(edges[at], edges[at + 1]))
+        .toList();
   }
 
   /** The range as the time edges of {@link Buckets}. No reading lies before 1970. */
