@@ -20,8 +20,9 @@ import java.util.SplittableRandom;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Asks questions by car, and for percentiles. A reply of {@code sensors} is recorded as the aggregates that it implies,
- * so the checker judges it as it does any other answer. Any thread may call it.
+ * Asks questions by car, and for percentiles. A reply of {@code sensors} is recorded as the
+ * aggregates that it implies, so the checker judges it as it does any other answer. Any thread may
+ * call it.
  */
 record Dispatchers(Readers readers, int readingsPerSecond) {
   /** A window has about so many readings at most, so that no reply needs a limit. */

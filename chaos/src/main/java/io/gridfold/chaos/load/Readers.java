@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.gridfold.chaos.fleet.Box;
 import io.gridfold.chaos.fleet.Outline;
+import io.gridfold.chaos.fleet.Row;
 import io.gridfold.chaos.history.Call;
 import io.gridfold.chaos.history.Cars;
 import io.gridfold.chaos.history.Event;
@@ -27,7 +28,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import io.gridfold.chaos.fleet.Row;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -45,7 +45,8 @@ record Readers(Api api, History history) {
     Call call =
         api.send(
             node,
-            api.request(node, path(query, query.cols() > 0 ? "grid" : "aggregate") + span(query) + further),
+            api.request(
+                node, path(query, query.cols() > 0 ? "grid" : "aggregate") + span(query) + further),
             (_, body) -> {
               JsonNode reply = Api.JSON.readTree(body.readAllBytes());
               parts.addAll(Replies.parts(query, reply));
