@@ -1,11 +1,15 @@
 package io.gridfold.cli.repository;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
 import io.gridfold.api.Erasure;
 import io.gridfold.reading.ErasureFilter;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -16,18 +20,30 @@ import java.util.stream.Stream;
 public final class ErasedReadings {
   private record Fetch(String series, long cut) {}
 
+  /** The same rules have the same name in every run. */
+  record Rules(ErasureFilter filter, UUID name) {
+    static Rules of(List<Erasure> erasures) {
+      String text = erasures.stream().map(one -> one.rule().text()).collect(joining(" "));
+      return new Rules(Erasure.filterOf(erasures), UUID.nameUUIDFromBytes(text.getBytes(UTF_8)));
+    }
+  }
+
   private final Map<SavedErasure, Erasure> erasures = new LinkedHashMap<>();
-  private final Map<Fetch, ErasureFilter> byFetch = new HashMap<>();
-  private final Map<List<Erasure>, ErasureFilter> byErasures = new HashMap<>();
+  private final Map<Fetch, Rules> byFetch = new HashMap<>();
+  private final Map<List<Erasure>, Rules> byErasures = new HashMap<>();
 
   public ErasedReadings(List<SavedErasure> saved) {
     saved.forEach(one -> erasures.put(one, Erasure.parse(one.text())));
   }
 
   public ErasureFilter in(Series series, HourObject object) {
+    return rulesFor(series, object).filter;
+  }
+
+  Rules rulesFor(Series series, HourObject object) {
     return byFetch.computeIfAbsent(
         new Fetch(series.id(), object.cut()),
-        _ -> byErasures.computeIfAbsent(taking(series, object.cut()), Erasure::filterOf));
+        _ -> byErasures.computeIfAbsent(taking(series, object.cut()), Rules::of));
   }
 
   private List<Erasure> taking(Series series, long cut) {

@@ -2,35 +2,47 @@ package io.gridfold.cli.repository;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.ErasureFilter;
-import io.gridfold.reading.Hours;
 import io.gridfold.reading.Rows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 
 /**
  * Writes the objects of all kept backups again without their erased readings. No manifest ever
  * changes: the new one says which object stands for which, and the old objects go only once it is
- * committed. So a run that is killed leaves every backup as it was. One thread uses it.
+ * committed. So a run that is killed leaves every backup as it was. It notes each object that it
+ * has dealt with, and the next run goes on from there. One thread uses it.
  */
 public final class Rewriting {
   /** Stands for an object in every backup. With no rows it has no key, and nothing is left. */
   public record Replacement(String key, long bytes, long rows) {}
 
+  /** What some rules have made of the object with a key: itself, if nothing in it matches. */
+  record Step(String key, UUID rules, Replacement result) {}
+
+  private record Suspect(HourObject object, ErasedReadings.Rules rules) {}
+
   private record Task(HourObject object, Future<Replacement> result) {}
 
   private final Repository repository;
   private final Manifest draft;
+  private final Predicate<HourObject> isThere;
+
+  /** The keys in the kept manifests. */
+  private final Set<String> named = new HashSet<>();
 
   /** By the keys of the objects that this run has replaced. */
   private final Map<String, Replacement> replaced = new HashMap<>();
@@ -39,9 +51,10 @@ public final class Rewriting {
   private final List<String> damage = new ArrayList<>();
 
   /** Takes the manifest that the run would commit without it. */
-  Rewriting(Repository repository, Manifest draft) {
+  Rewriting(Repository repository, Manifest draft, Predicate<HourObject> isThere) {
     this.repository = repository;
     this.draft = draft;
+    this.isThere = isThere;
   }
 
   List<HourObject> written() {
@@ -59,37 +72,58 @@ public final class Rewriting {
 
   /** Gives the manifest to commit. */
   Manifest run(int atOnce) throws IOException {
+    var tasks = new ArrayDeque<Task>();
+    for (Suspect suspect : leftAfter(repository.rewritingSteps(draft.number()))) {
+      tasks.add(new Task(suspect.object, Tasks.start(() -> step(suspect))));
+      finish(tasks, atOnce - 1);
+    }
+    finish(tasks, 0);
+    return result(
+        draft.erasures().stream()
+            .map(one -> damage.isEmpty() ? one.afterRewriting() : one)
+            .toList());
+  }
+
+  /** The same for a backup that rewrites nothing, and would else delete what killed runs wrote. */
+  Manifest keepEarlierWork() throws IOException {
+    List<Step> steps = repository.rewritingSteps(draft.number());
+    if (steps.isEmpty()) {
+      return draft;
+    }
+    var _ = leftAfter(steps);
+    return result(draft.erasures());
+  }
+
+  /** Takes over the steps that still hold, and gives the objects that have none. */
+  private Collection<Suspect> leftAfter(List<Step> steps) throws IOException {
+    Map<String, Suspect> left = suspects();
+    for (Step step : steps) {
+      if (left.get(step.key) instanceof Suspect suspect
+          && suspect.rules.name().equals(step.rules)
+          && suspect.object.replacedBy(step.result).allMatch(isThere)) {
+        left.remove(step.key);
+        take(suspect.object, step.result);
+      }
+    }
+    return left.values();
+  }
+
+  private Map<String, Suspect> suspects() throws IOException {
     var erased =
         new ErasedReadings(draft.erasures().stream().filter(one -> !one.rewritten()).toList());
-    var filters = new LinkedHashMap<String, ErasureFilter>();
-    var objects = new ArrayList<HourObject>();
-    var named = new HashSet<String>();
+    var byKey = new LinkedHashMap<String, Suspect>();
     for (Manifest backup : keptBackups()) {
       backup.objects().forEach(object -> named.add(object.key()));
       for (Series series : backup.amendedBy(draft).series()) {
         for (HourObject object : series.objects()) {
-          ErasureFilter filter = erased.in(series, object);
-          if (filter.overlaps(Box.ALL.during(object.startMillis(), object.untilMillis()))
-              && filters.putIfAbsent(object.key(), filter) == null) {
-            objects.add(object);
+          ErasedReadings.Rules rules = erased.rulesFor(series, object);
+          if (rules.filter().overlaps(Box.ALL.during(object.startMillis(), object.untilMillis()))) {
+            byKey.putIfAbsent(object.key(), new Suspect(object, rules));
           }
         }
       }
     }
-    var tasks = new ArrayDeque<Task>();
-    for (HourObject object : objects) {
-      ErasureFilter filter = filters.getOrDefault(object.key(), ErasureFilter.NONE);
-      tasks.add(new Task(object, Tasks.start(() -> rewrite(object, filter))));
-      finish(tasks, atOnce - 1);
-    }
-    finish(tasks, 0);
-    // A run with the same number spares what a note has.
-    var all = new Hours(1, 1);
-    repository.note(
-        draft.number(),
-        new FinishedPart(
-            draft.cluster(), all, true, Moment.EVER, draft.moment(), Map.of(0, written), Map.of()));
-    return result(named);
+    return byKey;
   }
 
   private List<Manifest> keptBackups() throws IOException {
@@ -108,15 +142,24 @@ public final class Rewriting {
     while (tasks.size() > left) {
       Task task = tasks.remove();
       try {
-        Replacement result = Tasks.resultOf(task.result);
-        if (!result.key.equals(task.object.key())) {
-          replaced.put(task.object.key(), result);
-          task.object.replacedBy(result).forEach(written::add);
-        }
+        take(task.object, Tasks.resultOf(task.result));
       } catch (DamagedObjectException e) {
         damage.add(String.valueOf(e.getMessage()));
       }
     }
+  }
+
+  private void take(HourObject object, Replacement result) {
+    if (!result.key.equals(object.key())) {
+      replaced.put(object.key(), result);
+      object.replacedBy(result).forEach(written::add);
+    }
+  }
+
+  private Replacement step(Suspect suspect) throws IOException {
+    Replacement result = rewrite(suspect.object, suspect.rules.filter());
+    repository.note(draft.number(), new Step(suspect.object.key(), suspect.rules.name(), result));
+    return result;
   }
 
   /** Most objects of an hour may have no match, so it looks before it writes. */
@@ -157,15 +200,11 @@ public final class Rewriting {
   }
 
   /** An earlier replacement stays while some manifest names its object, or may. */
-  private Manifest result(Set<String> named) {
+  private Manifest result(List<SavedErasure> erasures) {
     var all = new HashMap<>(draft.replacements());
     all.keySet().removeIf(key -> damage.isEmpty() && !named.contains(key));
     all.replaceAll((_, earlier) -> replaced.getOrDefault(earlier.key, earlier));
     all.putAll(replaced);
-    return draft.amended(
-        draft.erasures().stream()
-            .map(one -> damage.isEmpty() ? one.afterRewriting() : one)
-            .toList(),
-        all);
+    return draft.amended(erasures, all);
   }
 }

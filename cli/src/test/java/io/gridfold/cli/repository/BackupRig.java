@@ -45,7 +45,7 @@ class BackupRig implements BackupRun.Operator {
     return outcome.unerased().isEmpty();
   }
 
-  private boolean run(BackupRun.Order order) throws IOException {
+  boolean run(BackupRun.Order order) throws IOException {
     BackupRun.Source source =
         query -> {
           beforeStream.accept(query);

@@ -2,6 +2,7 @@ package io.gridfold.cli.repository;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Erasure;
@@ -9,15 +10,19 @@ import io.gridfold.cli.repository.MadeUpCluster.Reading;
 import io.gridfold.reading.Rows;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * No restore loads an erased reading or lacks another, and a rewriting leaves none in an object.
@@ -144,6 +149,58 @@ class ErasedBackupsTest extends BackupRig {
       // It may also have ended first.
     }
     store.fault = MemoryStore.Fault.NONE;
+  }
+
+  /** Ten objects have two readings each, and the first six lose one. The kill comes after four. */
+  @ParameterizedTest
+  @CsvSource({
+    "nothing, 6, 2",
+    "a sweep, 6, 2",
+    "the loss of a replacement, 7, 3",
+    "a plain backup, 10, 2",
+    "another erasure, 10, 5"
+  })
+  void theNextRunGoesOnWhereOneWasKilled(String between, int looked, int rewritten)
+      throws IOException {
+    var all = IntStream.range(0, 20).mapToObj(at -> cluster.write(NAME, 10 - at % 10)).toList();
+    var oneAtATime = new BackupRun.Order(1, 0, false, false, Set.of(), true);
+    run(oneAtATime);
+    noteBackup();
+    cluster.advance(NAME, cluster.erase(NAME, all.get(0).value(), all.get(5).value()));
+    store.fault =
+        (verb, _) -> {
+          if (verb.equals("write") && store.keys("rewrites/").size() == 4) {
+            throw new IOException("killed");
+          }
+        };
+    assertThrows(IOException.class, () -> run(oneAtATime));
+    store.fault = MemoryStore.Fault.NONE;
+    checkRestores(false);
+    switch (between) {
+      case "a sweep" -> assertEquals(0, new Repository(store).sweep(2));
+      case "the loss of a replacement" ->
+          store.delete(
+              store.keys("readings/").stream()
+                  .filter(key -> Repository.backupOf(key) == 2)
+                  .findFirst()
+                  .orElseThrow());
+      case "a plain backup" -> {
+        backUp(0);
+        noteBackup();
+        checkRestores(false);
+      }
+      case "another erasure" ->
+          cluster.advance(NAME, cluster.erase(NAME, all.get(10).value(), all.get(10).value()));
+      default -> {}
+    }
+    var folders = new CopyOnWriteArrayList<String>();
+    store.fault = (verb, key) -> folders.add(verb + " " + key.split("/", -1)[0]);
+    run(oneAtATime);
+    assertEquals(looked, Collections.frequency(folders, "write rewrites"));
+    assertEquals(rewritten, Collections.frequency(folders, "write readings"));
+    noteBackup();
+    checkRestores(true);
+    assertEquals(List.of(), store.keys("rewrites/"));
   }
 
   @Test
