@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When a command last deleted each dataset, let its horizon fall or lifted an erasure. A write from
@@ -17,6 +18,15 @@ import java.util.SequencedMap;
  */
 final class Reopenings {
   private static final int MOST_NAMES = 4 * Dataset.MAX_COUNT;
+
+  /** A dataset's last lifting, and a time that no rule reaches which it has had lifted. */
+  record Lifted(long cut, long untilMillis) {
+    Lifted then(Lifted later) {
+      return new Lifted(later.cut, Math.max(untilMillis, later.untilMillis));
+    }
+  }
+
+  private final Map<String, Lifted> lifted = new HashMap<>();
 
   /** The oldest first. */
   private final SequencedMap<String, Long> cuts = new LinkedHashMap<>();
@@ -32,6 +42,7 @@ final class Reopenings {
   void onSnapshot(ClusterMap map) {
     othersCut = map.header().commandCut();
     cuts.clear();
+    lifted.clear();
     names.clear();
     namedCuts.clear();
     map.datasets().forEach(dataset -> names.put(dataset.id(), dataset.name()));
@@ -44,6 +55,7 @@ final class Reopenings {
       namedCuts.remove(id);
       if (names.remove(id) instanceof String name) {
         cuts.putLast(name, cut);
+        lifted.remove(name);
       }
     }
     for (Dataset dataset : change.datasets()) {
@@ -54,9 +66,10 @@ final class Reopenings {
       }
     }
     for (Erasures.Edit edit : change.erasures()) {
-      if (edit.demands().stream().anyMatch(demand -> demand.liftedCut() == cut)
-          && names.get(edit.dataset()) instanceof String name) {
-        cuts.putLast(name, cut);
+      for (Erasures.Demand demand : edit.demands()) {
+        if (demand.liftedCut() == cut && names.get(edit.dataset()) instanceof String name) {
+          lifted.merge(name, new Lifted(cut, demand.rule().bounds().untilMillis()), Lifted::then);
+        }
       }
     }
     while (cuts.size() > MOST_NAMES) {
@@ -70,9 +83,14 @@ final class Reopenings {
 
   /** Whether this node has seen the very command. */
   boolean has(String dataset) {
-    return cuts.containsKey(dataset);
+    return cuts.containsKey(dataset) || lifted.containsKey(dataset);
   }
 
+  @Nullable Lifted lifted(String dataset) {
+    return lifted.get(dataset);
+  }
+
+  /** Liftings aside. */
   long lastCut(String dataset) {
     return cuts.getOrDefault(dataset, othersCut);
   }

@@ -19,6 +19,7 @@ import io.gridfold.node.salvage.Salvage;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.ErasureRule;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Selection;
 import io.gridfold.sim.check.ErasureOracle;
 import io.gridfold.sim.check.ErasureOracle.Rule;
 import io.gridfold.sim.check.ExportSeen;
@@ -187,6 +188,39 @@ final class ErasuresTest {
     rows.add("car1", scene.world.nowMillis(), 1_000, 1_000, 1);
     assertEquals(
         Reason.OUTDATED, refusal(node -> node.sentAfter(before).write(DATASET, rows.build())));
+  }
+
+  @Test
+  void aLiftingRefusesOnlyTheEarlierWritesThatSomeLiftedRuleReachesInTime() {
+    start(1, Scene.oneTile(), 3);
+    long before = running().service().orElseThrow().adminCut();
+    long until = scene.world.nowMillis();
+    for (long end : List.of(until, until - 500)) {
+      String name = "rule-" + end;
+      erase(name, new Rule(ErasedFeed.TOWN.during(0, end), 0, 999, Set.of("car1")));
+      feedUntilDone(name);
+      rig.insist("a lifting", outcome -> feed.lift(running(), name, outcome));
+    }
+    var rows = new RowsBuilder(2);
+    rows.add("car1", until, 1_000, 1_000, 1);
+    assertEquals(
+        0, call(node -> node.sentAfter(before).write(DATASET, rows.build())).resultNow().erased());
+    var both = new RowsBuilder(2);
+    both.add("car1", until, 1_000, 1_000, 1);
+    both.add("car1", until - 1, 1_000, 1_000, 1);
+    assertEquals(
+        Reason.OUTDATED, refusal(node -> node.sentAfter(before).write(DATASET, both.build())));
+  }
+
+  @Test
+  void anOpenExportOfAnotherDatasetPutsNothingOff() {
+    start(1, Scene.oneTile(), 3);
+    scene.write(running(), scene.newReadings(5));
+    Export export = call(node -> node.export("d", List.of(Box.ALL), Selection.ALL)).resultNow();
+    erase("rule", CAR);
+    scene.world.runFor(15 * SECONDS);
+    assertTrue(feed.isDone("rule"));
+    assertTrue(call(_ -> export.next()).resultNow().isPresent());
   }
 
   @ParameterizedTest

@@ -15,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
  * @param tags those that its rows were read with
  * @param measurements the text of those that its lines were read with, or that it gives a dataset
  *     which it creates. Empty for any other form
- * @param sending it is outdated once a later command deletes its dataset or lowers its horizon
+ * @param sending it is outdated once a later command deletes its dataset or lowers its horizon, or
+ *     lifts an erasure that reaches the time of one of its rows
  * @param earliestCut the lowest cut at which an earlier batch may have added it
  */
 public record Write(
@@ -54,7 +55,7 @@ public record Write(
   }
 
   boolean isOutdated(AdminCommands commands) {
-    return commands.isOutdatedWrite(dataset(), sending)
+    return commands.isOutdatedWrite(dataset(), sending, rows)
         || !tags.equals(commands.tags(dataset()))
         || (!measurements.isEmpty()
             && commands.measurements(dataset()) instanceof Measurements known
