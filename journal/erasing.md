@@ -112,7 +112,7 @@ One rule serves every container of rows: **what was sealed at a cut before the d
 A repository's manifests never change, which is what makes a killed backup harmless. So the **newest** manifest carries all erasures, and after `--rewrite` a map from old objects to their replacements. Every restore reads it, whichever backup it restores.
 A backup with erasures has version 3, so that an older build refuses it, and does not bring the readings back. One without stays as it was.
 
-That has two prices. A killed `--rewrite` begins its objects again. And if both copies of the newest manifest are lost after a rewrite, older backups name objects that are gone, and need `--salvage`.
+That has a price: if both copies of the newest manifest are lost after a rewrite, older backups name objects that are gone, and need `--salvage`.
 
 ## What was weighed within C
 
@@ -135,7 +135,7 @@ Bad readings stay in the answers until the drop, which is up to 25 minutes if bu
 
 ## What was measured
 
-**Requirement 4 has not been shown at 1 x.** `experiments/erasing/under-load.py` is the run for it. All of these are from three nodes on a machine that was busy with other work, so they say nothing of latency.
+**Requirement 4 has not been shown at 1 x.** `experiments/erasing/hours.sh` is the run for it. All of these are from three nodes on a machine that was busy with other work, so they say nothing of latency.
 
 | run | result |
 | --- | --- |

@@ -91,7 +91,7 @@ final class DrillOptions {
       converter = DurationConverter.class,
       paramLabel = "TIME",
       description =
-          "The longest that a drill waits for the cluster to be level, or to store the storm (5m).")
+          "The longest that a drill waits for the cluster to be level, to store the storm or to erase (5m).")
   Duration recoveryTime = Duration.ofMinutes(5);
 
   @Option(
@@ -107,6 +107,12 @@ final class DrillOptions {
       description =
           "The highest reading rate that holds, for feed-flood and phases (what --search-feed finds).")
   private double feedLimit;
+
+  @Option(
+      names = "--erased-cars",
+      paramLabel = "N",
+      description = "Cars of the feed in the erase drill, and as many of the history (1).")
+  private int erasedCars = 1;
 
   @Option(
       names = "--pages",
@@ -132,6 +138,7 @@ final class DrillOptions {
       List<Phase> phases, boolean ownCluster, boolean searchesQueries, boolean searchesFeed) {
     boolean knowsCapacity = capacity > 0 || searchesQueries;
     boolean knowsLimit = feedLimit > 0 || searchesFeed;
+    require(erasedCars > 0, "--erased-cars must be at least 1");
     for (Drills.Drill drill : drills) {
       String name = "the " + drill + " drill";
       require(ownCluster || !drill.needsLocalCluster(), name + NO_URL);
@@ -177,6 +184,7 @@ final class DrillOptions {
         recoveryTime,
         capacity > 0 ? capacity : found.getOrDefault("queries_s", 0.0),
         feedLimit > 0 ? feedLimit : found.getOrDefault("readings_s", 0.0),
+        erasedCars,
         pages,
         watches,
         watchStep,

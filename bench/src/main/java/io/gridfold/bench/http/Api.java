@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 public final class Api implements AutoCloseable {
   private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final String ADMIN_CUT = "Gridfold-Admin-Cut";
   private static final int LOOKS_AT_ONCE = 128;
 
   private final Access access;
@@ -102,6 +103,16 @@ public final class Api implements AutoCloseable {
 
   public void put(int node, String path, String json) throws IOException, InterruptedException {
     call(request(node, path, CALL_TIMEOUT).PUT(BodyPublishers.ofString(json)).build()).close();
+  }
+
+  /** The same for a request that drops readings, which must name the admin cut. */
+  public void putAsAdmin(int node, String path, String json)
+      throws IOException, InterruptedException {
+    var look = request(node, "/v1/datasets", CALL_TIMEOUT).build();
+    String cut =
+        client.send(look, BodyHandlers.discarding()).headers().firstValue(ADMIN_CUT).orElse("0");
+    var request = request(node, path, CALL_TIMEOUT).header(ADMIN_CUT, cut);
+    call(request.PUT(BodyPublishers.ofString(json)).build()).close();
   }
 
   private InputStream call(HttpRequest request) throws IOException, InterruptedException {

@@ -73,7 +73,7 @@ public final class ClientTarget implements Target {
           csv.get(body);
           WriteResult result =
               client.write(access.dataset(batch.fleet().dataset()), "text/csv", body, Map.of());
-          return result.accepted() == batch.rows()
+          return result.accepted() + result.erased() == batch.rows()
               ? new Reply.Done(result.cut(), result.earliestCut(), List::of)
               : new Reply.Failed(400, batch.rows() + " rows got " + result);
         });

@@ -229,7 +229,8 @@ public final class HttpTarget implements Target {
       return refusal(response);
     }
     var written = Json.MAPPER.readTree(response.body());
-    if (written.required("accepted").longValue() != batch.rows()) {
+    if (written.required("accepted").longValue() + written.path("erased").asLong(0)
+        != batch.rows()) {
       return new Reply.Failed(400, batch.rows() + " rows got " + written);
     }
     long cut = written.required("cut").longValue();

@@ -18,8 +18,14 @@ public final class Oracle {
 
   private final World world;
   private final List<Receipts> fleets;
+  private final List<Erased> erasures;
 
   public Oracle(World world, List<Receipts> fleets) {
+    this(world, fleets, List.of());
+  }
+
+  public Oracle(World world, List<Receipts> fleets, List<Erased> erasures) {
+    this.erasures = erasures;
     this.world = world;
     this.fleets = fleets;
   }
@@ -83,10 +89,14 @@ public final class Oracle {
         reading = fleet.reading(car, tick, index);
         byTick[tick] = reading;
       }
-      if (box.contains(reading.latE7(), reading.lonE7())) {
+      if (box.contains(reading.latE7(), reading.lonE7()) && !isErased(reading, answer.cut())) {
         expected.add(reading, receipts, fleet.slot(tick, index));
       }
     }
+  }
+
+  private boolean isErased(Reading reading, long cut) {
+    return !erasures.isEmpty() && erasures.stream().anyMatch(one -> one.takes(reading, cut));
   }
 
   private static Expectation[] merge(Expectation[] into, Expectation[] other) {

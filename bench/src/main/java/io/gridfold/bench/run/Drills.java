@@ -53,6 +53,7 @@ public final class Drills {
     DASHBOARDS,
     HUGE_QUERY,
     EXPORT,
+    ERASE,
     BACKFILL,
     WATCH,
     POLYGONS,
@@ -111,6 +112,7 @@ public final class Drills {
       Duration recoveryTime,
       double capacity,
       double feedLimit,
+      int erasedCars,
       int pages,
       int watches,
       Duration watchStep,
@@ -213,6 +215,7 @@ public final class Drills {
       case BACKLOG -> led(drill, this::backlog);
       case HUGE_QUERY -> led(drill, _ -> neighbours.hugeQueries());
       case EXPORT -> led(drill, _ -> neighbours.export());
+      case ERASE -> led(drill, _ -> new ErasedCars(run, api, settings).erase());
       case WATCH -> led(drill, _ -> neighbours.watch(settings.watches(), settings.watchStep()));
       case POLYGONS -> focused(drill, Focus.POLYGONS);
       case CIRCLES -> focused(drill, Focus.CIRCLES);

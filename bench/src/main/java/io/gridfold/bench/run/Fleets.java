@@ -26,6 +26,7 @@ final class Fleets {
   private final World world;
   private final Meeting meeting;
   private final List<Feed> feeds = new ArrayList<>();
+  private final List<Fleet> all = new ArrayList<>();
   private final int datasets;
   private long nextCar;
 
@@ -84,6 +85,7 @@ final class Fleets {
       }
     }
     nextCar += cars;
+    all.addAll(fleets);
     feeds.add(new Feed(through, world, fleets, settings));
     return feeds.getLast();
   }
@@ -112,6 +114,10 @@ final class Fleets {
       }
     }
     loader.stop();
+  }
+
+  List<Fleet> all() {
+    return all;
   }
 
   long sentReadings() {

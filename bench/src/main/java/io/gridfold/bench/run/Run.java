@@ -10,6 +10,7 @@ import io.gridfold.bench.load.Sampler;
 import io.gridfold.bench.load.Tally;
 import io.gridfold.bench.load.Traffic;
 import io.gridfold.bench.oracle.Answer;
+import io.gridfold.bench.oracle.Erased;
 import io.gridfold.bench.oracle.Oracle;
 import io.gridfold.bench.oracle.Receipts;
 import io.gridfold.bench.oracle.Verdict;
@@ -50,7 +51,7 @@ public final class Run {
       String note,
       List<Share> minutes) {}
 
-  record Sent(List<Receipts> fleets) {}
+  record Sent(List<Receipts> fleets, List<Erased> erasures) {}
 
   private final Plan plan;
   private final Traffic traffic;
@@ -63,6 +64,7 @@ public final class Run {
   private final SplittableRandom draws;
   private final List<Background> liveFeeds = new ArrayList<>();
   private final List<Supplier<Answer>> samples = new ArrayList<>();
+  private final List<Erased> erasures = new ArrayList<>();
 
   public Run(Plan plan, Traffic traffic, Monitor monitor, Meeting meeting, PrintWriter log) {
     this.plan = plan;
@@ -168,6 +170,10 @@ public final class Run {
   /** Has its answers checked at the end. */
   void keep(Sampler sampler) {
     samples.addAll(sampler.sample());
+  }
+
+  void erased(Erased erased) {
+    erasures.add(erased);
   }
 
   /** Draws for one sender of queries, which are the same in every run of this seed. */
@@ -292,11 +298,13 @@ public final class Run {
   }
 
   public Verdict check(List<Answer> answers) throws IOException, InterruptedException {
-    List<Receipts> receipts =
-        meeting.gather(new Sent(fleets.receipts()), Sent.class).stream()
-            .flatMap(sent -> sent.fleets().stream())
-            .toList();
-    Verdict own = traffic.violations().plus(new Oracle(world, receipts).check(answers));
+    List<Sent> parts = meeting.gather(new Sent(fleets.receipts(), erasures), Sent.class);
+    var oracle =
+        new Oracle(
+            world,
+            parts.stream().flatMap(sent -> sent.fleets().stream()).toList(),
+            parts.stream().flatMap(sent -> sent.erasures().stream()).toList());
+    Verdict own = traffic.violations().plus(oracle.check(answers));
     return meeting.gather(own, Verdict.class).stream().reduce(Verdict.NONE, Verdict::plus);
   }
 

@@ -11,6 +11,7 @@ import io.gridfold.bench.workload.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -82,6 +83,20 @@ class OracleTest {
   @Test
   void oneLostReadingInAnEarlyWindowIsCaught() {
     assertVerdict(0, 1, answer(9, slot -> slot < 5_000 && slot != 2_350));
+  }
+
+  @Test
+  void anErasedCarIsInEveryCutBeforeTheDropAndInNoLaterOne() {
+    long car = FLEET.reading(WORLD, 0).sensor();
+    var erased = new Erased(Set.of(car), END - 100_000, 9);
+    LongPredicate isLeft =
+        slot -> {
+          Reading one = FLEET.reading(WORLD, slot);
+          return slot < 5_000 && (one.sensor() != car || one.timeMillis() >= END - 100_000);
+        };
+    var oracle = new Oracle(WORLD, List.of(RECEIPTS), List.of(erased));
+    assertEquals(2, oracle.check(List.of(withRequests(8), answer(9, isLeft))).exact());
+    assertEquals(2, oracle.check(List.of(withRequests(9), answer(8, isLeft))).wrong());
   }
 
   @Test

@@ -77,6 +77,17 @@ class BenchIT {
   }
 
   @Test
+  void answersStayRightWhileCarsAreErased() throws Exception {
+    String line =
+        "bench --scale 0.002 --preload 4m --rows 50 --queries 50 --warm-up 0 --settle 0 --duration 0"
+            + " --drill erase --erased-cars 2000 --drill-time 2s --set checkpoint=2s"
+            + " --nodes 1 --memory 512m --port "
+            + Gridfold.freePorts(5);
+    String output = Gridfold.run((Object[]) line.split(" ", -1)).succeeded();
+    assertTrue(output.matches("(?s).*done after .*: [1-9]\\d* exact, .* 0 wrong\\s*"), output);
+  }
+
+  @Test
   void aTaggedFleetGetsRightAnswersInEveryDirection() throws Exception {
     String line =
         "bench --where --scale 0.01 --preload 3m --rows 200 --queries 100 --warm-up 0 --settle 0"
