@@ -106,8 +106,10 @@ final class LeafWriter {
 
   private Summary summarize(int rows) {
     var summary = new Summary();
-    coverPlaces(rows, summary);
-    coverTimesAndValues(rows, summary);
+    summary.coverPlaces(fields[Leaf.LON], fields[Leaf.LAT], rows);
+    summary.coverTimes(fields[Leaf.TIME], rows);
+    summary.coverHashes(hashes, rows);
+    summary.addValues(fields[Leaf.VALUE], rows);
     return summary;
   }
 
@@ -147,30 +149,6 @@ final class LeafWriter {
       tags[row] = draft.tag(source);
       layers[row] = draft.layer(source);
     }
-  }
-
-  private void coverPlaces(int rows, Summary summary) {
-    long[] lons = fields[Leaf.LON];
-    long[] lats = fields[Leaf.LAT];
-    for (int row = 0; row < rows; row++) {
-      summary.coverPlace((int) lons[row], (int) lats[row]);
-      summary.coverHash(hashes[row]);
-    }
-  }
-
-  private void coverTimesAndValues(int rows, Summary summary) {
-    long[] times = fields[Leaf.TIME];
-    long[] values = fields[Leaf.VALUE];
-    long highHalves = 0;
-    long lowHalves = 0;
-    for (int row = 0; row < rows; row++) {
-      summary.coverTime(times[row]);
-      summary.coverValue(values[row]);
-      highHalves += values[row] >> 32;
-      lowHalves += values[row] & 0xFFFFFFFFL;
-    }
-    summary.add(rows, highHalves >> 32, highHalves << 32);
-    summary.add(0, 0, lowHalves);
   }
 
   /** Returns the column's width. */

@@ -83,8 +83,8 @@ public record RunShare(Run run, int rows, RowTest test) implements RunSource.Sto
   }
 
   @Override
-  public void unpack(Box box, UnpackedRows draft) {
-    run.unpack(box, test, draft);
+  public void read(Box box, RowSink sink) {
+    run.read(box, test, sink);
   }
 
   /** No fewer than there are. */

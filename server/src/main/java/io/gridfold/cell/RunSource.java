@@ -46,6 +46,14 @@ public interface RunSource {
     /** The times of nearly all its rows. */
     Box usualTimes();
 
+    /** Gives a sink its rows in a box. */
+    void read(Box box, RowSink sink);
+
+    @Override
+    default void unpack(Box box, UnpackedRows draft) {
+      read(box, draft);
+    }
+
     /** Offers a sample evenly many of its rows in a box, and perhaps some beside it. */
     void sample(Box box, PlaceSample.Builder sample);
   }

@@ -51,6 +51,55 @@ final class Summary {
     }
   }
 
+  void coverPlaces(long[] lons, long[] lats, int rows) {
+    for (int row = 0; row < rows; row++) {
+      coverPlace((int) lons[row], (int) lats[row]);
+    }
+  }
+
+  void coverTimes(long[] times, int rows) {
+    for (int row = 0; row < rows; row++) {
+      coverTime(times[row]);
+    }
+  }
+
+  void coverHashes(int[] hashes, int rows) {
+    for (int row = 0; row < rows; row++) {
+      coverHash(hashes[row]);
+    }
+  }
+
+  /** Counts the rows too. */
+  void addValues(long[] values, int rows) {
+    long highHalves = 0;
+    long lowHalves = 0;
+    for (int row = 0; row < rows; row++) {
+      coverValue(values[row]);
+      highHalves += values[row] >> 32;
+      lowHalves += values[row] & 0xFFFFFFFFL;
+    }
+    add(rows, highHalves >> 32, highHalves << 32);
+    add(0, 0, lowHalves);
+  }
+
+  /** Whether a cell has these totals and this place, and if it is whole, the other bounds. */
+  boolean describes(Cells cells, int cell, boolean whole) {
+    return count == cells.count(cell)
+        && sumHigh == cells.sumHigh(cell)
+        && sumLow == cells.sumLow(cell)
+        && min == cells.min(cell)
+        && max == cells.max(cell)
+        && lonMin == cells.lonMin(cell)
+        && lonMax == cells.lonMax(cell)
+        && latMin == cells.latMin(cell)
+        && latMax == cells.latMax(cell)
+        && (!whole
+            || (timeMin == cells.timeMin(cell)
+                && timeMax == cells.timeMax(cell)
+                && hashMin == cells.hashMin(cell)
+                && hashMax == cells.hashMax(cell)));
+  }
+
   void coverPlace(int lonE7, int latE7) {
     lonMin = Math.min(lonMin, lonE7);
     lonMax = Math.max(lonMax, lonE7);

@@ -1,13 +1,17 @@
 package io.gridfold.hot;
 
 import io.gridfold.cell.PlaceSample;
+import io.gridfold.cell.RowSink;
 import io.gridfold.cell.RunSource;
-import io.gridfold.cell.UnpackedRows;
+import io.gridfold.hot.slab.HotShape;
 import io.gridfold.hot.stored.SlabScan;
 import io.gridfold.hot.stored.SlabVersion;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
+import io.gridfold.reading.Scan;
+import io.gridfold.reading.StoredRows;
 import java.util.Arrays;
+import java.util.Iterator;
 
 /** A slab whose bins are all in files, as rows to build runs from. */
 public record SlabSource(TileSlab.At at) implements RunSource.Stored {
@@ -63,21 +67,31 @@ public record SlabSource(TileSlab.At at) implements RunSource.Stored {
   }
 
   @Override
-  public void unpack(Box box, UnpackedRows draft) {
+  public void read(Box box, RowSink sink) {
     SlabVersion slab = at.rows();
     int[] layers = new int[slab.endBin];
-    Arrays.setAll(layers, bin -> draft.layerOf(at.cuts().of(slab.millis(bin))));
+    Arrays.setAll(layers, bin -> sink.layerOf(at.cuts().of(slab.millis(bin))));
     SlabScan scan = slab.columns(box);
     while (scan.next()) {
       for (int row = 0; row < scan.size(); row++) {
-        draft.add(
-            scan.sensors[row], scan.times[row], scan.lons[row], scan.lats[row], scan.values[row]);
-        draft.labelLast(scan.tags[row], layers[slab.binAt(scan.times[row])]);
+        sink.add(
+            scan.sensors[row],
+            scan.times[row],
+            scan.lons[row],
+            scan.lats[row],
+            scan.values[row],
+            scan.tags[row],
+            layers[slab.binAt(scan.times[row])]);
       }
     }
     try (var access = scan.open()) {
-      draft.nameSensors(access::readId);
+      sink.nameSensors(access::readId);
     }
+  }
+
+  /** As {@link io.gridfold.cell.Part#scan}. */
+  public Iterator<StoredRows> scan(Box box, Scan scan) {
+    return at.scan(box, scan, HotShape.MOST_SCAN_ROWS);
   }
 
   @Override

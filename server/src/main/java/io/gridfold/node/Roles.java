@@ -94,7 +94,7 @@ final class Roles {
     reads = new ReadServer(context, tiles);
     progress = new ProgressReports(context, tiles, reads.aggregator().gate());
     writes = new WriteGateway(context, commands, sampler, memory, clock::earliest);
-    copies = new CopyServer(context, tiles);
+    copies = new CopyServer(context, tiles, stores);
     queries = new QueryGateway(context, tiles, reads.aggregator());
     aggregates = new ShortPath(context, reads, queries);
     scans = new Scans(context, tiles);

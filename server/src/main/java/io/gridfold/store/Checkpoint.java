@@ -1,13 +1,18 @@
 package io.gridfold.store;
 
+import io.gridfold.cell.Run;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Hold;
 import io.gridfold.env.Mappable;
 import io.gridfold.env.Turn;
+import io.gridfold.reading.Box;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
@@ -22,6 +27,28 @@ public record Checkpoint(long cut, byte[] manifest, List<File> files, Supplier<H
   /** As {@link TileVersion#hold}. */
   public Hold hold() {
     return holds.get();
+  }
+
+  /**
+   * Only the segments that regrouping has written within some times. Its cut is the last of theirs.
+   */
+  public Checkpoint regroupedIn(Box times) {
+    Map<String, File> within = new HashMap<>();
+    files.stream()
+        .filter(file -> file.body instanceof Run run && times.contains(run.bounds()))
+        .forEach(file -> within.put(file.name, file));
+    List<Manifest.Entry> entries =
+        within.isEmpty()
+            ? List.of()
+            : Manifest.decode("a checkpoint", manifest).segments().stream()
+                .filter(entry -> entry.byPlace() && within.containsKey(entry.name()))
+                .toList();
+    long lastCut = entries.stream().mapToLong(Manifest.Entry::lastCut).max().orElse(0);
+    return new Checkpoint(
+        lastCut,
+        new Manifest(lastCut, entries).encode(),
+        entries.stream().map(entry -> Objects.requireNonNull(within.get(entry.name()))).toList(),
+        holds);
   }
 
   /** An immutable file, named within the tile's folder. */

@@ -25,6 +25,7 @@ final class DiskWork {
   private record Scrubbing(Scrub scrub, long bytes, CompletableFuture<Void> ended) {}
 
   final Job job;
+  final DueHours hours;
 
   private final NodeStores node;
   private final Contents contents;
@@ -63,6 +64,7 @@ final class DiskWork {
     sealer = new Sealer(node, contents, folder, manifest);
     this.folder = folder;
     regrouping = new Regrouping(node, folder, sealer);
+    hours = new DueHours(node, folder, regrouping);
     slabs = new SlabUpkeep(node, folder, sealer, regrouping);
     job = new Job(node.background, this::step);
   }
@@ -132,6 +134,7 @@ final class DiskWork {
   }
 
   private boolean takeMostUrgent() {
+    regrouping.finishEnding();
     Contents.Snapshot now = contents.snapshot();
     Contents.Mark mark = now.mark();
     if (mark != null) {
@@ -139,8 +142,12 @@ final class DiskWork {
           && node.withRoomToSeal(RunSource.weight(rows.side()), job, () -> seal(mark, rows));
     }
     if (closing) {
-      now.version().segments().forEach(segment -> node.filters.forget(segment.run()));
+      hours.withdraw();
       regrouping.end();
+      if (regrouping.isUnderWay()) {
+        return false;
+      }
+      now.version().segments().forEach(segment -> node.filters.forget(segment.run()));
       folder.close();
       contents.close();
       closed.complete(null);
@@ -267,7 +274,7 @@ final class DiskWork {
         return compact(List.of(run), kept);
       }
     }
-    return old.due(kept).anyMatch(period -> regrouping.beginByPlace(period, kept));
+    return hours.step(old, version.segments(), kept, job);
   }
 
   /** Whether enough of a file lies outside the tile's box to pay for rewriting it. */

@@ -83,6 +83,11 @@ record Manifest(
           : new Entry(number, bytes, crc32c, outline, byPlace, cut, cuts, kind);
     }
 
+    /** Whether one is a copy of the other, as far as checksums can tell. */
+    boolean hasBytesOf(Entry other) {
+      return bytes == other.bytes && crc32c == other.crc32c;
+    }
+
     String name() {
       return kind.fileName(number);
     }

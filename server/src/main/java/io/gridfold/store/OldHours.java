@@ -23,7 +23,12 @@ final class OldHours {
 
   private static final int HOURS_A_DAY = 24;
 
-  record Period(Box times, List<RunSource.Stored> sources) {}
+  /**
+   * Some times, and sources of their rows. Those may have other rows too.
+   *
+   * @param whole whether no other source has any, so that it has the same rows on each replica
+   */
+  record Period(Box times, List<RunSource.Stored> sources, boolean whole) {}
 
   private final NodeStores node;
   private final HotVersion hot;
@@ -37,7 +42,7 @@ final class OldHours {
 
   OldHours(NodeStores node, Version version) {
     this.node = node;
-    hourMillis = Math.max(1, node.settings.recentMillis());
+    hourMillis = node.hourMillis();
     hot = version.hot();
     hot.slabs().forEach(slab -> sources.add(new SlabSource(slab)));
     latestMillis =
@@ -64,12 +69,12 @@ final class OldHours {
         && (!hot.hasFront() || source.typicalMillis() < hot.headTimes().untilMillis() - hourMillis);
   }
 
-  /** The periods that may be regrouped now. One with too many slices is taken in equal parts. */
-  Stream<Period> due(Box kept) {
+  /** The times of the periods that may be regrouped now. */
+  Stream<Box> due(Box kept) {
     return Stream.concat(
             hours.values().stream(), busyPeriods(HOURS_A_DAY * hourMillis).values().stream())
         .filter(period -> isOver(period, kept))
-        .map(this::firstPart);
+        .map(Period::times);
   }
 
   private Map<Long, Period> busyPeriods(long millis) {
@@ -81,7 +86,9 @@ final class OldHours {
                 source.typicalMillis() / millis,
                 number ->
                     new Period(
-                        Box.ALL.during(number * millis, (number + 1) * millis), new ArrayList<>()))
+                        Box.ALL.during(number * millis, (number + 1) * millis),
+                        new ArrayList<>(),
+                        false))
             .sources
             .add(source);
       }
@@ -98,19 +105,51 @@ final class OldHours {
     return MergePolicy.span(source.usualTimes()) / 2 <= periodMillis;
   }
 
-  /** Whether the tile has gone on past the period or ends in it, and all of the period is old. */
+  /**
+   * Whether the tile has gone on past the period or ends in it, and all of the period is old. So
+   * must be each slab that reaches into it.
+   */
   private boolean isOver(Period period, Box kept) {
     long untilMillis = period.times.untilMillis();
     return (kept.untilMillis() <= untilMillis || latestMillis >= untilMillis)
-        && period.sources.stream()
+        && period.sources.stream().allMatch(this::isOld)
+        && sources.stream()
             .allMatch(source ->
-                isOld(source) && !(source instanceof SlabSource slab && !slab.at().isAllInFiles()));
+                !(source instanceof SlabSource slab && slab.bounds().overlaps(period.times))
+                    || (isOld(slab) && slab.at().isAllInFiles()));
   }
 
-  private Period firstPart(Period period) {
+  /** A period that is due, or if that has too many slices, the first of equal parts. */
+  Period firstPart(Box period) {
+    List<RunSource.Stored> own = sources.stream().filter(one -> belongs(one, period)).toList();
     long most = (long) PeriodBuilder.MOST_SLICES * node.settings.segmentRows();
-    int parts = (int) Math.ceilDiv(RunSource.weight(period.sources), most);
-    return new Period(
-        period.times, period.sources.subList(0, Math.ceilDiv(period.sources.size(), parts)));
+    int count = Math.ceilDiv(own.size(), (int) Math.ceilDiv(RunSource.weight(own), most));
+    boolean parts =
+        count < own.size() && own.get(count).typicalMillis() > own.getFirst().typicalMillis();
+    return part(
+        period,
+        parts ? period.during(period.fromMillis(), own.get(count).typicalMillis()) : period);
+  }
+
+  /**
+   * Some times within a period that is due, with every source that has rows in them. The sources of
+   * other periods are left out if they outweigh its own, as when every file has a few misdated
+   * rows.
+   */
+  Period part(Box period, Box times) {
+    List<RunSource.Stored> all =
+        sources.stream()
+            .filter(one -> one.bounds().overlaps(times))
+            .filter(one -> belongs(one, period) || one.rowsIn(times) > 0)
+            .toList();
+    List<RunSource.Stored> own = all.stream().filter(one -> belongs(one, period)).toList();
+    boolean whole = RunSource.weight(all) <= 2 * RunSource.weight(own);
+    return new Period(times, whole ? all : own, whole);
+  }
+
+  private static boolean belongs(RunSource.Stored source, Box period) {
+    return fits(source, MergePolicy.span(period))
+        && source.typicalMillis() >= period.fromMillis()
+        && source.typicalMillis() < period.untilMillis();
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rewrites segments and slabs as segments that divide their rows among them. Those of an {@link
  * OldHours old hour} are divided <b>by place</b>, so a long window meets the edge of its box once
- * an hour. Any others are divided <b>in time</b>.
+ * an hour, unless it {@link TakenHour takes} them so from another replica. Any others are divided
+ * <b>in time</b>.
  *
  * <p>It writes one segment at each step, and none counts until one manifest swaps them all for the
  * old files. The store's disk job owns it.
@@ -44,16 +46,39 @@ final class Regrouping {
   private final Set<Box> hopeless = new HashSet<>();
 
   /**
-   * With a period it divides by place. Work of one segment has a turn of its own. Forced work
-   * divides as it can, and never gives up.
+   * Work of one segment has a turn of its own. Forced work divides as it can, and never gives up.
    */
-  private record Work(
-      List<? extends RunSource.Stored> sources,
-      @Nullable Box period,
-      boolean forced,
-      AtomicBoolean turn,
-      ArrayDeque<PlaceSample> left,
-      List<Segment> written) {}
+  private static final class Work {
+    final List<? extends RunSource.Stored> sources;
+    final AtomicBoolean turn;
+    final ArrayDeque<PlaceSample> left = new ArrayDeque<>();
+    final List<Segment> written = new ArrayList<>();
+    boolean forced;
+
+    /** The rows of these times are divided by place. */
+    @Nullable Box period;
+
+    int slices;
+    @Nullable DueHour hour;
+
+    /** Null if it writes the period's segments itself. */
+    @Nullable TakenHour taken;
+
+    boolean ending;
+
+    Work(List<? extends RunSource.Stored> sources, AtomicBoolean turn) {
+      this.sources = sources;
+      this.turn = turn;
+    }
+
+    boolean isByPlace(Box box) {
+      return period != null && period.contains(box);
+    }
+
+    List<? extends RunSource.Stored> sourcesOf(Box box) {
+      return sources.stream().filter(source -> source.bounds().overlaps(box)).toList();
+    }
+  }
 
   Regrouping(NodeStores node, Folder folder, Sealer sealer) {
     this.node = node;
@@ -68,59 +93,102 @@ final class Regrouping {
 
   /** Says whether it has begun. A node's stores take turns, since each needs room on the disk. */
   boolean beginInTime(List<? extends RunSource.Stored> sources, Box kept) {
-    return begin(sources, null, false, turnInTime(sources), 0, kept);
+    return beginInTime(sources, false, kept);
   }
 
   /** The same for sources that an erasure waits for. */
   boolean beginForSorting(List<? extends RunSource.Stored> sources, Box kept) {
-    return begin(sources, null, true, turnInTime(sources), 0, kept);
+    return beginInTime(sources, true, kept);
   }
 
-  private AtomicBoolean turnInTime(List<? extends RunSource.Stored> sources) {
+  private boolean beginInTime(List<? extends RunSource.Stored> sources, boolean forced, Box kept) {
     boolean small = RunSource.weight(sources) <= node.settings.segmentRows();
-    return small ? new AtomicBoolean() : node.regroupingInTime;
-  }
-
-  /** The same. This takes long, and so has turns apart. */
-  boolean beginByPlace(OldHours.Period period, Box kept) {
-    return begin(
-        period.sources(), period.times(), false, node.regroupingByPlace, SPARE_BYTES, kept);
-  }
-
-  private boolean begin(
-      List<? extends RunSource.Stored> sources,
-      @Nullable Box period,
-      boolean forced,
-      AtomicBoolean turn,
-      long spareBytes,
-      Box kept) {
+    AtomicBoolean turn = small ? new AtomicBoolean() : node.regroupingInTime;
     if (turn.get()
-        || (!forced && sources.stream().anyMatch(source -> hopeless.contains(source.bounds())))
-        || folder.freeBytes() < ROOM_A_ROW * RunSource.weight(sources) + spareBytes
+        || (!forced && isHopeless(sources))
+        || !hasRoom(sources, 0)
         || turn.getAndSet(true)) {
       return false;
     }
-    var begun = new Work(sources, period, forced, turn, new ArrayDeque<>(), new ArrayList<>());
+    var begun = new Work(sources, turn);
     work = begun;
-    begun.left.add(
-        PlaceSample.of(sources, kept, Math.ceilDiv(node.settings.segmentRows(), POINTS_A_SEGMENT)));
+    begun.forced = forced;
+    plan(begun, kept);
     return true;
   }
 
-  /** Takes the next step, unless the node has no memory for it now. The job is then woken later. */
-  boolean step(Job job) {
-    if (!(work instanceof Work now)) {
+  /** Whether only the node's other stores could keep it from beginning. */
+  boolean mayBeginByPlace(OldHours.Period period) {
+    return !period.sources().isEmpty()
+        && !isHopeless(period.sources())
+        && hasRoom(period.sources(), SPARE_BYTES);
+  }
+
+  /** Begins to rewrite a period. This takes long, and so has turns apart. */
+  boolean beginByPlace(OldHours.Period period, @Nullable DueHour hour, Box kept) {
+    if (!(beginPeriod(period, hour, kept) instanceof Work begun)) {
       return false;
+    }
+    Box inside = kept.intersect(period.times());
+    begun.slices = (int) Math.ceil(weightIn(begun, inside) / node.settings.segmentRows());
+    plan(begun, inside);
+    return true;
+  }
+
+  /** The same with another replica's segments in place of those that it would write. */
+  boolean beginToTake(
+      OldHours.Period period, TakenHour.Wanted wanted, DueHour hour, Box kept, Job job) {
+    if (!(beginPeriod(period, hour, kept) instanceof Work begun)) {
+      return false;
+    }
+    begun.taken =
+        new TakenHour(node, folder, period.sources(), kept.intersect(period.times()), wanted, job);
+    return true;
+  }
+
+  /** The sources' rows before and after the period go to plain segments. */
+  private @Nullable Work beginPeriod(OldHours.Period period, @Nullable DueHour hour, Box kept) {
+    AtomicBoolean turn = node.regroupingByPlace;
+    if (turn.get() || !mayBeginByPlace(period) || turn.getAndSet(true)) {
+      return null;
+    }
+    var begun = new Work(period.sources(), turn);
+    work = begun;
+    begun.period = period.times();
+    begun.hour = hour;
+    plan(begun, kept.intersect(Box.ALL.during(0, period.times().fromMillis())));
+    plan(begun, kept.intersect(Box.ALL.during(period.times().untilMillis(), Box.FOREVER)));
+    return begun;
+  }
+
+  private boolean isHopeless(List<? extends RunSource.Stored> sources) {
+    return sources.stream().anyMatch(source -> hopeless.contains(source.bounds()));
+  }
+
+  private boolean hasRoom(List<? extends RunSource.Stored> sources, long spareBytes) {
+    return folder.freeBytes() >= ROOM_A_ROW * RunSource.weight(sources) + spareBytes;
+  }
+
+  private void plan(Work now, Box box) {
+    if (!box.isEmpty() && !now.sourcesOf(box).isEmpty()) {
+      int stride = Math.ceilDiv(node.settings.segmentRows(), POINTS_A_SEGMENT);
+      now.left.add(PlaceSample.of(now.sourcesOf(box), box, stride));
+    }
+  }
+
+  /** Takes the next step, unless it must wait for memory or files. The job is then woken later. */
+  boolean step(Job job) {
+    if (!(work instanceof Work now) || now.ending) {
+      return false;
+    }
+    if (now.taken instanceof TakenHour taken && taken.state() != TakenHour.State.PROVEN) {
+      return take(now, taken, job);
     }
     if (!(now.left.peek() instanceof PlaceSample next)) {
       swap(now);
       return true;
     }
-    double weight =
-        now.sources.stream()
-            .mapToDouble(one ->
-                (double) one.rowsIn(next.box()) * (double) one.weight() / Math.max(1, one.rows()))
-            .sum();
+    double weight = weightIn(now, next.box());
     boolean fits = weight <= node.settings.segmentRows();
     List<PlaceSample> parts = fits ? List.of() : divide(now, next, weight);
     if (fits || (now.forced && parts.isEmpty())) {
@@ -135,24 +203,45 @@ final class Regrouping {
     return true;
   }
 
+  private boolean take(Work now, TakenHour taken, Job job) {
+    TakenHour.State state = taken.state();
+    if (state == TakenHour.State.FETCHING || state == TakenHour.State.CHECKING) {
+      return state == TakenHour.State.CHECKING && taken.step(job);
+    }
+    DueHour hour = Objects.requireNonNull(now.hour);
+    hour.brokeOff = state == TakenHour.State.BROKEN;
+    hour.refused = state == TakenHour.State.REFUSED;
+    node.refusedHours.accept(hour.refused ? 1 : 0);
+    end();
+    return true;
+  }
+
+  private static double weightIn(Work now, Box box) {
+    return now.sources.stream()
+        .mapToDouble(
+            one -> (double) one.rowsIn(box) * (double) one.weight() / Math.max(1, one.rows()))
+        .sum();
+  }
+
   private List<PlaceSample> divide(Work now, PlaceSample rows, double weight) {
     int pieces = (int) Math.ceil(weight / (FILL * node.settings.segmentRows()));
     double share = Math.floor(pieces / 2.0) / pieces;
-    List<PlaceSample> inTime = now.period == null ? rows.divideInTime(share) : List.of();
+    List<PlaceSample> inTime = now.isByPlace(rows.box()) ? List.of() : rows.divideInTime(share);
     return inTime.isEmpty() && (now.period != null || now.forced) ? rows.divide(share) : inTime;
   }
 
   private void write(Work now, Box box) {
-    var sources = now.sources.stream().filter(source -> source.bounds().overlaps(box)).toList();
+    var sources = now.sourcesOf(box);
     Segment segment;
-    if (now.period instanceof Box period) {
-      int slices = (int) Math.ceilDiv(RunSource.weight(now.sources), node.settings.segmentRows());
+    if (now.period instanceof Box period && now.isByPlace(box)) {
+      int leafRows = node.settings.leafRows();
       segment =
           node.workspaces.<@Nullable Segment>lend(space ->
-              PeriodBuilder.merge(sources, box, period, slices, node.settings.leafRows(), space)
+              PeriodBuilder.merge(sources, box, period, now.slices, leafRows, space)
                       instanceof Run run
                   ? folder.writeAside(run, true)
                   : null);
+      node.rewrittenRows.accept(segment == null ? 0 : segment.rows());
     } else {
       segment = node.mergeInto(run -> folder.writeAside(run, false), sources, box);
     }
@@ -171,14 +260,33 @@ final class Regrouping {
         runs.add((Run) source);
       }
     }
+    List<Segment> taken = now.taken == null ? List.of() : now.taken.segments;
+    now.written.addAll(taken);
     sealer.swap(runs, slabs, now.written);
     (now.period == null ? node.compactions : node.regroupings).accept(1);
+    node.takenHours.accept(taken.isEmpty() ? 0 : 1);
+    node.takenRows.accept(taken.stream().mapToLong(Segment::rows).sum());
+    if (now.hour != null) {
+      now.hour.end();
+    }
     end();
   }
 
-  /** Deletes what it has written, unless a manifest names that now. */
+  /**
+   * Deletes what it has written, unless a manifest names that now. While files are still being
+   * fetched into the folder it stays under way, until a later {@link #finishEnding}.
+   */
   void end() {
     if (work instanceof Work now) {
+      now.ending = true;
+      finishEnding();
+    }
+  }
+
+  void finishEnding() {
+    if (work instanceof Work now
+        && now.ending
+        && (now.taken == null || now.taken.state() != TakenHour.State.FETCHING)) {
       work = null;
       now.turn.set(false);
       folder.dropAside();

@@ -70,6 +70,12 @@ public interface Stores {
   /** Whether a tile may begin a hot index that has room for few slabs. At first it may. */
   void allowSmallHotIndexes(boolean allowed);
 
+  /** Whether a store is rewriting an old hour, or taking one from another replica. */
+  boolean isRegrouping();
+
+  /** The length of such an hour. */
+  long hourMillis();
+
   /** Whether a seal or a compaction is under way that keeps a core busy for a while. */
   boolean isBuildingMuch();
 

@@ -7,6 +7,7 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.StoredRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,12 @@ public interface TileStore {
 
   /** Says that no later call asks for readings outside this box, so their room may be reclaimed. */
   void retain(Box box);
+
+  /**
+   * From now on it regroups an old hour only once it has announced it here, from any thread, and
+   * been told to {@link DueHour#proceed}.
+   */
+  void shareOldHours(Consumer<DueHour> listener);
 
   /** Says how readily it should give up memory to the node's other stores. At first it keeps it. */
   void setRank(ReplicaRank rank);

@@ -172,6 +172,26 @@ public sealed interface TileMessage extends Message {
   record CopyOffer(long call, long cut, long mapCut, byte[] manifest, List<FileSize> files)
       implements TileMessage, Reply {}
 
+  /** Asks a replica for the segments into which it has regrouped some old times. */
+  record AskHour(long call, int tile, Box times) implements TileMessage {}
+
+  /**
+   * Those segments, if it has any, which it keeps readable as it does a {@link CopyOffer}'s.
+   *
+   * @param busy whether its node is regrouping something, and so may yet come to these times
+   * @param cut its files are the tile at this cut
+   * @param lastCut none of the segments' rows was first stored after this one
+   */
+  record HourOffer(
+      long call,
+      boolean busy,
+      long cut,
+      long lastCut,
+      long mapCut,
+      byte[] manifest,
+      List<FileSize> files)
+      implements TileMessage, Reply {}
+
   /** Asks for part of a file of the offer that answered the call {@code offer}. */
   record AskBytes(long call, long offer, int file, long offset, int length)
       implements TileMessage {}

@@ -183,9 +183,16 @@ class CutsAndTagsTest {
     rig.store = rig.stores.open("tile", rig.damage::add);
     assertEveryIncrementIsWholeAndSmall(rig.store);
     long builtBefore = rig.counters.get("gridfold_store_built_rows_total");
+    // The slab that crosses the end of the first hour leaves its later rows in plain segments.
+    long cutOff =
+        ((Version) rig.store.current())
+            .hot().slabs().stream()
+                .filter(slab -> slab.rows().fromMillis() < 2 * HOUR)
+                .mapToLong(slab -> slab.rowsIn(Box.ALL.during(2 * HOUR, Box.FOREVER)))
+                .sum();
     regroup();
     assertEveryIncrementIsWholeAndSmall(rig.store);
-    long compacted = rig.counters.get("gridfold_store_built_rows_total") - builtBefore;
+    long compacted = rig.counters.get("gridfold_store_built_rows_total") - builtBefore - cutOff;
     assertTrue(compacted < first.size() / 10, compacted + " rows were compacted first");
     assertTrue(((Version) rig.store.current()).hot().rows() < first.size() / 50);
     rig.verify();

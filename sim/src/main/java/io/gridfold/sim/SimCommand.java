@@ -15,6 +15,7 @@ import io.gridfold.sim.steps.StepDrill;
 import io.gridfold.sim.world.TraceLogs;
 import io.gridfold.sim.world.World;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -57,6 +58,7 @@ public final class SimCommand implements Callable<Integer> {
     SLOW_TILE,
     LOSS,
     ERASING,
+    OLD_HOURS,
     STEPS,
     HISTORY,
     LOAD,
@@ -69,7 +71,7 @@ public final class SimCommand implements Callable<Integer> {
       description =
           "The seeds to run, both ends included. Negative ones have a crowd, and every twentieth seed brings its negative along (default: "
               + USUAL_SEEDS
-              + "). The load, machines, loss and erasing drills take them too.")
+              + "). The load, machines, loss, erasing and old_hours drills take them too.")
   private @Nullable String seeds;
 
   @Option(names = "--threads", description = "Seeds to run at once (default: one for each core).")
@@ -111,7 +113,8 @@ public final class SimCommand implements Callable<Integer> {
     if (nodes < 3) {
       throw new IllegalArgumentException("--nodes must be 3 or more, not " + nodes);
     }
-    return seed == null && (drill == null || drill == Drill.LOSS || drill == Drill.ERASING)
+    return seed == null
+            && (drill == null || Set.of(Drill.LOSS, Drill.ERASING, Drill.OLD_HOURS).contains(drill))
         ? sweep()
         : replay(seed == null ? 1 : seed);
   }
@@ -134,6 +137,7 @@ public final class SimCommand implements Callable<Integer> {
       case SLOW_TILE -> SlowTileDrill.run(world, 60);
       case LOSS -> LossDrill.run(world);
       case ERASING -> ErasingDrill.run(world);
+      case OLD_HOURS -> Simulation.runWithOldHours(world);
       case STEPS -> runSteps(world.seed());
       case LOAD -> loadSweep(world.seed()).runCollapses(trace ? 1 : threads);
       case MACHINES -> loadSweep(world.seed()).runOnMachines(nodes, scale, trace ? 1 : threads);

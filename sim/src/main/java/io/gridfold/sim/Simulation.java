@@ -9,10 +9,12 @@ import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Crowd;
 import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.client.SteadyFeed;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.drill.ErasingDrill;
 import io.gridfold.sim.fault.Faults;
 import io.gridfold.sim.fault.OnlyDisk;
 import io.gridfold.sim.fault.SlowSearches;
@@ -34,15 +36,19 @@ public final class Simulation {
   private final Rig rig;
   private final Cluster cluster;
 
-  private Simulation(World world) {
+  private final boolean oldHours;
+
+  private Simulation(World world, boolean oldHours) {
     this.world = world;
+    this.oldHours = oldHours;
     int nodes = world.pick(List.of(1, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 7, 9));
     int machines = world.random().nextInt(Math.min(3, nodes), nodes + 1);
     world.network().setEncoding(world.chance(0.1));
+    Settings settings = isCrowded() ? Settings.varyForACrowd(world) : Settings.vary(world);
     rig =
         Rig.start(
             world,
-            isCrowded() ? Settings.varyForACrowd(world) : Settings.vary(world),
+            oldHours ? settings.withOldHours(world) : settings,
             nodes,
             machines,
             machine -> hasZones() ? "z" + Integer.parseInt(machine.substring(1)) % 3 : "");
@@ -54,7 +60,14 @@ public final class Simulation {
    * {@link AssertionError} that names the broken invariant.
    */
   public static Report run(World world) {
-    return new Simulation(world).run();
+    return new Simulation(world, false).run();
+  }
+
+  /** The same with old hours that are busy. Every fourth seed is one of the erasing drill. */
+  public static Report runWithOldHours(World world) {
+    return world.seed() % 4 == 0
+        ? ErasingDrill.run(world, settings -> settings.withOldHours(world))
+        : new Simulation(world, true).run();
   }
 
   private boolean isCrowded() {
@@ -71,6 +84,10 @@ public final class Simulation {
     if (isCrowded()) {
       new Crowd(world, workload);
       SlowSearches.start(world, Crowd.WIDTH_E7, world.pick(List.of(0L, 10L, 25L)) * MILLIS);
+    }
+    if (oldHours) {
+      new SteadyFeed(world, workload);
+      world.runFor(world.random().nextLong(3 * SECONDS));
     }
     var faults = new Faults(cluster, rig.health(), rig.client());
     var counts = new Report();

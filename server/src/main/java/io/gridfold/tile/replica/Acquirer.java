@@ -52,6 +52,7 @@ final class Acquirer {
   private final RowSource rowSource;
   private final CopyCheck copyCheck;
   private final CopyPace pace;
+  private final HourSharing hours;
   private final SetAsideSweep sweep;
   private final BulkCalls fetches;
   private final Pacer pacer;
@@ -85,6 +86,7 @@ final class Acquirer {
     this.rowSource = rowSource;
     this.copyCheck = copyCheck;
     pace = new CopyPace(context);
+    hours = new HourSharing(context, stores, pace);
     fetches = new BulkCalls(context.loop(), context.peers());
     room = new CopyRoom(context, tiles.reserve);
     sweep = new SetAsideSweep(context, rowSource, room);
@@ -368,6 +370,7 @@ final class Acquirer {
       replica.releaseMapped();
       replica.damage = null;
       replica.damagedThrough = 0;
+      hours.watch(replica, filled);
       tiles.follow(replica, filled, cut, this::onDamage);
     }
 

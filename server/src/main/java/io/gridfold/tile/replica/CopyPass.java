@@ -160,7 +160,7 @@ final class CopyPass {
       return;
     }
     prompt = context.nowNanos() - step.askedAtNanos < PROMPT_NANOS;
-    if (reply == null && step.tries < TRIES) {
+    if (reply == null && step.tries < TRIES && listener.isWanted()) {
       ask(step);
     } else if (reply == null || reply.bytes().length != step.length || !listener.isWanted()) {
       failure = "the copy from " + source.node + " broke off";

@@ -6,12 +6,15 @@ import io.gridfold.env.OutdatedException;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.store.Checkpoint;
+import io.gridfold.store.Stores;
 import io.gridfold.tile.Leases;
 import io.gridfold.tile.TileMessage.AskBytes;
 import io.gridfold.tile.TileMessage.AskCopy;
+import io.gridfold.tile.TileMessage.AskHour;
 import io.gridfold.tile.TileMessage.CopyOffer;
 import io.gridfold.tile.TileMessage.FileBytes;
 import io.gridfold.tile.TileMessage.FileSize;
+import io.gridfold.tile.TileMessage.HourOffer;
 import io.gridfold.tile.follow.Follower;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
@@ -27,9 +30,11 @@ public final class CopyServer {
 
   private final Context context;
   private final Tiles tiles;
+  private final Stores stores;
   private final Leases<HeldCheckpoint> offers;
 
-  public CopyServer(Context context, Tiles tiles) {
+  public CopyServer(Context context, Tiles tiles, Stores stores) {
+    this.stores = stores;
     this.context = context;
     this.tiles = tiles;
     offers = new Leases<>(context.loop(), OFFER_NANOS, offer -> offer.hold().close());
@@ -64,12 +69,50 @@ public final class CopyServer {
       return;
     }
     Checkpoint checkpoint = held.checkpoint();
-    var files =
-        checkpoint.files().stream().map(file -> new FileSize(file.name(), file.bytes())).toList();
     context.send(
         from,
         new CopyOffer(
-            ask.call(), checkpoint.cut(), context.map().changedAt(), checkpoint.manifest(), files));
+            ask.call(),
+            checkpoint.cut(),
+            context.map().changedAt(),
+            checkpoint.manifest(),
+            sizes(checkpoint)));
+  }
+
+  public void onAskHour(NodeId from, AskHour ask) {
+    // A repeated request is left to time out, since its files must be those of the first.
+    if (offers.renew(from, ask.call()) != null) {
+      return;
+    }
+    boolean busy = stores.isRegrouping();
+    if (tiles.follower(ask.tile()) instanceof Follower follower
+        && HeldCheckpoint.of(follower.store) instanceof HeldCheckpoint all) {
+      Checkpoint hour = all.checkpoint().regroupedIn(ask.times());
+      if (!hour.files().isEmpty()) {
+        offers.put(from, ask.call(), new HeldCheckpoint(hour, all.hold()));
+        long mapCut = context.map().changedAt();
+        long cut = savedThrough(follower);
+        context.send(
+            from,
+            new HourOffer(ask.call(), busy, cut, hour.cut(), mapCut, hour.manifest(), sizes(hour)));
+        return;
+      }
+      all.hold().close();
+    }
+    context.send(from, new HourOffer(ask.call(), busy, 0, 0, 0, new byte[0], List.of()));
+  }
+
+  /**
+   * The follower's files have all that the cuts up to this one have added, and none have dropped.
+   */
+  static long savedThrough(Follower follower) {
+    return Math.min(follower.appliedThrough(), follower.durableThrough());
+  }
+
+  private static List<FileSize> sizes(Checkpoint checkpoint) {
+    return checkpoint.files().stream()
+        .map(file -> new FileSize(file.name(), file.bytes()))
+        .toList();
   }
 
   public void onAskBytes(NodeId from, AskBytes ask) {

@@ -58,6 +58,19 @@ public record Settings(Tuning tuning, StoreSettings store, int cores) {
         .with("bufferBytes", 1L << 20);
   }
 
+  /** These, but tiles last, and their hours are short and busy. */
+  public Settings withOldHours(World world) {
+    return with("tileRowsPerSecond", 1_000)
+        .with("tileMaxRows", world.pick(List.of(1_000L, 8_000L)))
+        .with("bufferBytes", 1L << 20)
+        .with("checkpointNanos", world.pick(List.of(100L, 200L)) * MILLIS)
+        .with("pageBytes", world.pick(List.of(512, 8_192)))
+        .with("copyBytesPerSecond", 1L << 20)
+        .with("recentMillis", world.pick(List.of(500L, 1_000L)))
+        .with("slabRows", 16)
+        .with("segmentRows", world.pick(List.of(16, 24)));
+  }
+
   /** These settings with another value for one component of either record. */
   public Settings with(String component, Object value) {
     return new Settings(replace(tuning, component, value), replace(store, component, value), cores);

@@ -14,19 +14,25 @@ import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.fault.Faults;
 import io.gridfold.sim.world.World;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Erasures, resends and corrections under a seed's faults. */
 public final class ErasingDrill {
   private ErasingDrill() {}
 
   public static Report run(World world) {
+    return run(world, UnaryOperator.identity());
+  }
+
+  public static Report run(World world, UnaryOperator<Settings> change) {
     int nodes = world.pick(List.of(1, 3, 3, 3, 4, 5, 7));
     world.network().setEncoding(world.chance(0.3));
     Rig rig =
         Rig.start(
             world,
-            Settings.vary(world)
-                .with("checkpointNanos", world.pick(List.of(100L, 100L, 300L)) * MILLIS),
+            change.apply(
+                Settings.vary(world)
+                    .with("checkpointNanos", world.pick(List.of(100L, 100L, 300L)) * MILLIS)),
             nodes,
             nodes);
     var feed = new ErasedFeed(rig);

@@ -1,0 +1,182 @@
+package io.gridfold.store;
+
+import io.gridfold.cell.Arrivals;
+import io.gridfold.cell.RowDigest;
+import io.gridfold.cell.RowSet;
+import io.gridfold.cell.Run;
+import io.gridfold.cell.RunSource;
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Turn;
+import io.gridfold.hot.SlabSource;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Scan;
+import io.gridfold.reading.StoredRows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets another replica's segments of an old hour, in place of those that a {@link Regrouping} would
+ * write, and proves that they hold exactly the rows of this store's sources in their box. Rows that
+ * came too late for them are found by their cuts, and get segments of their own. The proof rests on
+ * nothing that the peer says. See journal/shipping-old-hours.md. The store's disk job owns it.
+ */
+final class TakenHour {
+  enum State {
+    FETCHING,
+    /** The files did not all come. */
+    BROKEN,
+    CHECKING,
+    REFUSED,
+    PROVEN
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(TakenHour.class);
+
+  /** What a sensor takes of a digest's memory, against a row of a merge. */
+  private static final int SENSORS_A_ROW = 8;
+
+  /** The segments, and those of the late rows. They are aside. */
+  final List<Segment> segments = new ArrayList<>();
+
+  private final NodeStores node;
+  private final Folder folder;
+  private final Box box;
+  private final long lastCut;
+  private final ArrayDeque<Manifest.Entry> unchecked = new ArrayDeque<>();
+  private final ArrayDeque<RunSource.Stored> undigested;
+  private final ArrayDeque<RunSource.Stored> unsearched;
+  private final List<Run> taken = new ArrayList<>();
+  private final RowDigest own = new RowDigest();
+  private final RowDigest theirs = new RowDigest();
+  private volatile State state = State.FETCHING;
+
+  /** Begins to fetch the {@code wanted} ones of an offer's files. */
+  TakenHour(
+      NodeStores node,
+      Folder folder,
+      List<? extends RunSource.Stored> sources,
+      Box box,
+      Wanted wanted,
+      Job job) {
+    this.node = node;
+    this.folder = folder;
+    this.box = box;
+    undigested = new ArrayDeque<>(sources);
+    unsearched = new ArrayDeque<>(sources);
+    lastCut = wanted.files.stream().mapToLong(Manifest.Entry::lastCut).max().orElse(0);
+    var names = new ArrayList<String>();
+    for (Manifest.Entry file : wanted.offered) {
+      if (wanted.files.contains(file)) {
+        unchecked.add(file.with(folder.numberAside(), file.outline()));
+      }
+      names.add(wanted.files.contains(file) ? unchecked.getLast().name() : "");
+    }
+    wanted.offer.fetch(
+        folder.path,
+        names,
+        whole -> {
+          state = whole ? State.CHECKING : State.BROKEN;
+          job.run();
+        });
+  }
+
+  /**
+   * The files of an offer that a store lacks.
+   *
+   * @param times from their first row to their last
+   */
+  record Wanted(
+      DueHour.Offer offer, List<Manifest.Entry> offered, List<Manifest.Entry> files, Box times) {
+    /** Null if there are none, or if one is too large for this node to work on. */
+    static @Nullable Wanted of(DueHour.Offer offer, Segments held, NodeStores node, Folder folder) {
+      List<Manifest.Entry> offered = folder.decode(offer.manifest()).segments();
+      List<Manifest.Entry> files =
+          offered.stream()
+              .filter(file -> held.stream().noneMatch(one -> one.file().hasBytesOf(file)))
+              .toList();
+      List<Run> runs = files.stream().map(folder::outlined).toList();
+      if (files.isEmpty() || !runs.stream().allMatch(node.policy::mayRewrite)) {
+        return null;
+      }
+      Box bounds = runs.stream().map(Run::bounds).reduce(Box::union).orElseThrow();
+      return new Wanted(
+          offer, offered, files, Box.ALL.during(bounds.fromMillis(), bounds.untilMillis()));
+    }
+  }
+
+  State state() {
+    return state;
+  }
+
+  /** Reads one file, unless the node has no memory for that now. The job is then woken later. */
+  boolean step(Job job) {
+    long late = own.rows() - theirs.rows();
+    if (unchecked.peek() instanceof Manifest.Entry file) {
+      int sensors = folder.outlined(file).sensorCount();
+      return node.withRoomFor(sensors / SENSORS_A_ROW, job, () -> check(unchecked.remove()));
+    }
+    if (undigested.peek() instanceof RunSource.Stored source) {
+      return node.withRoomFor(
+          source.sensorCount() / SENSORS_A_ROW, job, () -> own.add(undigested.remove(), box));
+    }
+    if (late > 0 && 2 * late <= node.settings.segmentRows() && !unsearched.isEmpty()) {
+      return node.withRoomFor(2 * late, job, () -> keepLateRows(unsearched.remove(), late));
+    }
+    if (own.equalsInRows(theirs)) {
+      state = State.PROVEN;
+    } else {
+      refuse("its " + theirs.rows() + " rows are not this one's " + own.rows());
+    }
+    return true;
+  }
+
+  private void refuse(String why) {
+    LOG.info("{} does not take an old hour from another replica: {}", folder.path, why);
+    state = State.REFUSED;
+  }
+
+  /** Damage here is the peer's or the link's, and no reason to give up this replica's own files. */
+  private void check(Manifest.Entry file) {
+    try {
+      Segment segment = folder.openAside(file);
+      DamagedFileException.whileMapped(() -> {
+        theirs.addChecking(segment.run(), box);
+        return segment;
+      });
+      segments.add(segment);
+      taken.add(segment.run());
+    } catch (DamagedFileException damage) {
+      refuse(String.valueOf(damage.getMessage()));
+    }
+  }
+
+  /** A row that came after the peer had begun has a later cut than any of the peer's. */
+  private void keepLateRows(RunSource.Stored source, long mostRows) {
+    Scan since = Scan.ALL.since(lastCut);
+    Iterator<StoredRows> batches =
+        source instanceof SlabSource slab ? slab.scan(box, since) : ((Run) source).scan(box, since);
+    var late = new RowSet(0);
+    while (late.size() <= mostRows && batches.hasNext()) {
+      Turn.giveWay();
+      StoredRows some = batches.next();
+      if (some.rows().size() > 0) {
+        var arrivals = new Arrivals(some.rows());
+        taken.forEach(run -> run.markHeld(arrivals));
+        late.addNew(arrivals, some.cuts());
+      }
+    }
+    if (late.size() > mostRows) {
+      refuse("it lacks other rows than late ones");
+    } else if (late.size() > 0
+        && node.mergeInto(run -> folder.writeAside(run, false), List.of(late.tail()), box)
+            instanceof Segment segment) {
+      theirs.add(segment.run(), box);
+      segments.add(segment);
+    }
+  }
+}
