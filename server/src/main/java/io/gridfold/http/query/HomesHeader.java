@@ -6,7 +6,11 @@ import io.gridfold.http.text.Area;
 import io.gridfold.reading.Box;
 import java.util.StringJoiner;
 
-/** Tells a client that asks which nodes hold the places of its query. Any thread may call. */
+/**
+ * Tells a client that asks which nodes hold the places of its query. A node gives its own name even
+ * if it has no advice, since a client follows another's only to the names that it knows. Any thread
+ * may call.
+ */
 final class HomesHeader {
   private static final String NAME = "Gridfold-Homes";
   private static final int MOST_CHARS = 2_000;
@@ -20,7 +24,7 @@ final class HomesHeader {
       return;
     }
     Box box = scope.divide(1, 1, new long[] {0, Box.FOREVER}).getFirst().bounds();
-    if (service.homes(dataset, box) instanceof Service.Homes known && !known.homes().isEmpty()) {
+    if (service.homes(dataset, box) instanceof Service.Homes known) {
       var text = new StringJoiner("; ").add(known.self());
       for (Service.Home home : known.homes()) {
         String entry = print(home);

@@ -18,7 +18,7 @@ class HomesHeaderTest {
     try (var node = new TestNode()) {
       node.write("bus-4,2027-01-05T07:00:00Z,48.1,11.5,31\n").ok();
       String path = SPEED + "/aggregate?bbox=11,48,12,49";
-      assertNull(node.send("GET", path, "", NAME, "1").header(NAME));
+      assertEquals("a", node.send("GET", path, "", NAME, "1").header(NAME));
 
       var place = new Box(-5, 115_000_001, 480_000_000, 900_000_001, 0, Box.FOREVER);
       node.service.homes = List.of(new Service.Home(place, List.of("b", "c")));
