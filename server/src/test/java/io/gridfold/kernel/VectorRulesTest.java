@@ -32,8 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
       VectorPackedKernels.class,
       VectorPlaneKernels.class,
       VectorRegionKernels.class,
-      VectorRowKernels.class,
-      Species.class
+      VectorRowKernels.class
     })
 class VectorRulesTest {
   private static final String API = "jdk/incubator/vector/";
@@ -67,8 +66,10 @@ class VectorRulesTest {
   @Test
   void withinALoopOnlyALoopsTestPassesOverTheUseOfAVector() {
     var faults = new ArrayList<String>();
+    int uses = 0;
     for (MethodModel method : model.methods()) {
       var code = new Code(method.findAttribute(Attributes.code()).orElseThrow());
+      uses += code.uses.size();
       for (Jump jump : code.jumps) {
         if (code.isBranchWithinALoop(jump)) {
           code.uses.stream()
@@ -77,6 +78,7 @@ class VectorRulesTest {
         }
       }
     }
+    assertTrue(uses > 0, "the class names no variable that holds a vector");
     assertEquals(List.of(), faults);
   }
 

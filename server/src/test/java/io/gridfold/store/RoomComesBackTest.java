@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Disk;
 import io.gridfold.env.OutdatedException;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -14,6 +15,9 @@ import io.gridfold.runtime.FileDisk;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -22,12 +26,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A deleted file keeps its room while it is mapped. Each test still refers to what it deletes. */
+/** A deleted file keeps its room while it is mapped. No test lets the collector end a mapping. */
 class RoomComesBackTest {
   private static final StoreSettings SETTINGS =
       new StoreSettings(70, 500, 3, 3000, 16_000, 1000, 0, 1 << 24);
@@ -39,6 +42,7 @@ class RoomComesBackTest {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<DamagedFileException> damage = new ArrayList<>();
   private final Set<Reading> held = new LinkedHashSet<>();
+  private final List<MemorySegment> mappings = new ArrayList<>();
   private FileDisk disk;
   private Stores stores;
   private TileStore store;
@@ -47,7 +51,7 @@ class RoomComesBackTest {
   @BeforeEach
   void start() {
     disk = new FileDisk(dir);
-    stores = new NodeStores(disk, tasks::add, new Counters(), SETTINGS);
+    stores = new NodeStores(withLastingMappings(), tasks::add, new Counters(), SETTINGS);
     store = stores.create("tile", damage::add);
     seal(5_000);
     // This ends the head and the slab.
@@ -63,7 +67,7 @@ class RoomComesBackTest {
     BruteForce.verify(last, held, Box.ALL, random);
     assertFalse(deletedButMapped().isEmpty());
     tick(1);
-    assertEquals(List.of(), onceCleaned(0));
+    assertEquals(List.of(), deletedButMapped());
     assertThrows(
         OutdatedException.class, () -> last.aggregate(Box.ALL, Buckets.of(Box.ALL), new Totals(1)));
   }
@@ -74,7 +78,7 @@ class RoomComesBackTest {
     store.retain(Box.ALL.during(0, 1));
     tick(1 + Mappings.LINGER_TICKS);
     assertEquals(0, store.size().rows());
-    assertEquals(List.of(), onceCleaned(0));
+    assertEquals(List.of(), deletedButMapped());
     assertThrows(OutdatedException.class, before::hold);
   }
 
@@ -101,11 +105,11 @@ class RoomComesBackTest {
       assertTrue(deletedButMapped().stream().anyMatch(file -> file.contains("locator")));
       delete();
       tick(3 * Mappings.LINGER_TICKS);
-      assertEquals(firstFiles, onceCleaned(firstFiles).size());
+      assertEquals(firstFiles, deletedButMapped().size());
       BruteForce.verify(first, firstRows, Box.ALL, random);
     }
     tick(1);
-    assertEquals(List.of(), onceCleaned(0));
+    assertEquals(List.of(), deletedButMapped());
     assertEquals(List.of(), damage);
   }
 
@@ -146,15 +150,22 @@ class RoomComesBackTest {
     }
   }
 
-  /**
-   * A mapping that the collector has already taken is unmapped by the JDK's own thread, a moment
-   * later. This waits for that thread, and starts no collection.
-   */
-  private List<String> onceCleaned(int expected) throws IOException {
-    for (int i = 0; i < 20 && deletedButMapped().size() > expected; i++) {
-      LockSupport.parkNanos(50_000_000);
-    }
-    return deletedButMapped();
+  /** The collector would unmap a file that nothing refers to, at a moment of its own choice. */
+  private Disk withLastingMappings() {
+    InvocationHandler keeping =
+        (_, method, arguments) -> {
+          try {
+            Object result = method.invoke(disk, arguments);
+            if (result instanceof MemorySegment mapping) {
+              mappings.add(mapping);
+            }
+            return result;
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    return (Disk)
+        Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, keeping);
   }
 
   private List<String> deletedButMapped() throws IOException {
