@@ -1,6 +1,6 @@
 # A lost stamp passes for an old disk
 
-**Open.** It costs no reading and gives no wrong answer, but nothing is served until an operator acts.
+**Fixed.** It cost no reading and gave no wrong answer, but nothing was served until an operator acted.
 
 **Found by** seed 500410 at 6efaa433: "HEALS: no fresh status". The directed test fails at 08a80a8b too, and the rule dates from b07c4942, which is in 0.5.1.
 
@@ -16,17 +16,22 @@
 **Cause.** `TrialWatch.isForeign` knows the folder's own starts by the stamps of the `ledger` part alone. A note repeats a stamp "so that either may be lost", but only once that start has registered. Until then one empty file is the only proof.
 So one lost file does what the guarantees allow only to a disk that has missed a restart.
 
-By reading, and not tried: a start that could not write its stamp, on a full disk or beyond `Stamps.MOST_STAMPS`, has no proof either.
+A second way there needed no lost file. A part took at most 16 stamps, so the 17th start in a row that had not registered left none. A test showed the same outage.
 
-**Proposed fix,** not built.
+**Fix.** A start writes its stamp twice in the `ledger` part, as `stamp-ID` and `stamp-ID.copy`, under the one sync that it already made. The copy goes once the note is written. That part no longer has a limit on stamps.
+`TrialWatch` is unchanged, and so are the model's rules: both files lie beside the log and go back with it, so a folder proves exactly the starts that it proved when nothing was lost.
 
-| option | judgement, by reading |
+| option | judgement |
 | --- | --- |
-| **Before it asks to join, a start also lists its process in a checked file of the `ledger` part, and `TrialWatch` takes either** | Two files, as for a registered start, and both go back with the log. It costs one synced write a start |
+| **A second empty file** | No new sync, no new format, and a folder at rest looks as before |
+| A checked file that lists the starts | The same proof, for a synced write a start and a stored format |
 | Take the stamps of all three parts | One line, and `tiles` and `intake` had this stamp. But a trial's `tiles` in a live folder would then vouch for the trial's ledger |
 | Offer only committed registrations | A restarted member does not know which are, and a trial's last entries must be kept out too |
 | Let `OldDisk` empty this folder as well | It would hide false alarms, which is what that operator must not do |
+| At the limit, delete the oldest stamp | Any of the unregistered starts may be the one in the leader's log |
 
-**Until then,** start the waiting member on an empty folder, as its warning says.
+**Cost.** A node that keeps ending between its stamp and its registration adds two empty files a start, until one registers. That is under 90,000 a day at the unit's `RestartSec=2`.
 
-**Tests.** In `LostStampTest`, `allServeThoughOneStampOfThatStartIsLost` is expected to fail. The same steps pass with the file in place, and once the folder is emptied.
+**What is left.** A folder with neither file looks like one that missed that start, and must be treated so. On a full disk the test's start still wrote its stamp, in the room that is kept for the ledger. With that room used up too, it was not tried.
+
+**Tests.** `LostStampTest` loses either file, loses both, and starts 17 times. The planted bug `stamp-without-a-copy` brings the fault back.

@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A part of a node's folder that may be mounted, copied or put back by itself, and its two kinds of
  * small file. A <b>stamp</b> is an empty file that is named after a start. The <b>note</b> repeats
- * the stamp, so that either may be lost. A recent note lies beside it with no sync, which slow
- * disks could not spare. Every method blocks on the disk.
+ * the stamp, so that either may be lost. Until there is a note, the ledger's stamp has a copy. A
+ * recent note lies beside it with no sync, which slow disks could not spare. Every method blocks on
+ * the disk.
  */
 public enum FolderPart {
   LEDGER("ledger"),
@@ -28,6 +29,7 @@ public enum FolderPart {
   INTAKE("intake");
 
   private static final String STAMP = "stamp-";
+  private static final String COPY = ".copy";
   private static final String RECENT = "chain-recent";
 
   /**
@@ -55,9 +57,14 @@ public enum FolderPart {
   }
 
   List<Long> readStamps(Disk disk) {
+    return stampFiles(disk).stream()
+        .map(name -> HexFormat.fromHexDigitsToLong(name, STAMP.length(), STAMP.length() + 16))
+        .toList();
+  }
+
+  private List<String> stampFiles(Disk disk) {
     return disk.list(folder).stream()
-        .filter(name -> name.startsWith(STAMP) && name.matches(STAMP + "[0-9a-f]{16}"))
-        .map(name -> HexFormat.fromHexDigitsToLong(name.substring(STAMP.length())))
+        .filter(name -> name.startsWith(STAMP) && name.matches(STAMP + "[0-9a-f]{16}(\\.copy)?"))
         .toList();
   }
 
@@ -81,8 +88,13 @@ public enum FolderPart {
 
   /** Puts a stamp beside the others, durably. Says whether there was room. */
   boolean addStamp(Disk disk, long stamp) {
+    String name = stampName(stamp);
+    return create(disk, this == LEDGER ? List.of(name, name + COPY) : List.of(name));
+  }
+
+  private boolean create(Disk disk, List<String> names) {
     try {
-      disk.create(stampPath(stamp)).close();
+      names.forEach(name -> disk.create(path(name)).close());
       disk.syncFolder(folder);
       return true;
     } catch (DiskFullException | DamagedFileException _) {
@@ -92,11 +104,13 @@ public enum FolderPart {
 
   /** Writes the note, and leaves its stamp as the only one. Says whether there was room. */
   boolean stampAlone(Disk disk, Note note) {
-    List<Long> stamps = readStamps(disk);
-    return (stamps.contains(note.stamp) || addStamp(disk, note.stamp))
-        && stamps.stream().allMatch(old -> old == note.stamp || disk.deleteIfRoom(stampPath(old)))
+    List<String> found = stampFiles(disk);
+    String own = stampName(note.stamp);
+    return (found.contains(own) || create(disk, List.of(own)))
+        && found.stream().allMatch(old -> old.startsWith(own) || disk.deleteIfRoom(path(old)))
         && (!disk.list(folder).contains(RECENT) || disk.deleteIfRoom(recentNotePath))
-        && writeNote(disk, note);
+        && writeNote(disk, note)
+        && (!found.contains(own + COPY) || disk.deleteIfRoom(path(own + COPY)));
   }
 
   /** Says whether there was room. */
@@ -112,11 +126,15 @@ public enum FolderPart {
 
   /** Throws {@link DamagedFileException} unless the stamp and a sound note are there. */
   void check(Disk disk, long stamp) {
-    var _ = disk.size(stampPath(stamp));
+    var _ = disk.size(path(stampName(stamp)));
     var _ = CheckedFile.readExisting(disk, notePath);
   }
 
-  private String stampPath(long stamp) {
-    return folder + "/" + STAMP + HexFormat.of().toHexDigits(stamp);
+  private static String stampName(long stamp) {
+    return STAMP + HexFormat.of().toHexDigits(stamp);
+  }
+
+  private String path(String name) {
+    return folder + "/" + name;
   }
 }

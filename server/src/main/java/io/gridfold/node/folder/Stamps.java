@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The stamps and notes that a start found in each {@link FolderPart}. Immutable. */
 public final class Stamps {
-  /** Starts that never register add one each, and none may be deleted until one does. */
+  /**
+   * Starts that never register add one each, and none may be deleted until one does. The ledger's
+   * part has no limit, since its stamps alone prove which starts the folder made.
+   */
   private static final int MOST_STAMPS = 16;
 
   private final Map<FolderPart, Set<Long>> stamps = new EnumMap<>(FolderPart.class);
@@ -37,7 +40,8 @@ public final class Stamps {
   }
 
   boolean addTo(FolderPart part, Disk disk, long stamp) {
-    return of(part).size() < MOST_STAMPS && part.addStamp(disk, stamp);
+    return (part == FolderPart.LEDGER || of(part).size() < MOST_STAMPS)
+        && part.addStamp(disk, stamp);
   }
 
   public Set<Long> of(FolderPart part) {
