@@ -76,18 +76,15 @@ final class VectorRowKernels implements RowKernels {
     LongVector highs = sums;
     LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
     LongVector maxes = LongVector.broadcast(LONGS, Long.MIN_VALUE);
-    for (int first = 0; first < rows; first += Long.SIZE) {
-      long word = marks[first >>> 6];
-      // A small region holds few of a tail's rows.
-      int end = word == 0 ? first : Math.min(rows, first + Long.SIZE);
-      for (int row = first; row < end; row += LONGS.length()) {
-        VectorMask<Long> in = VectorMask.fromLong(LONGS, word >>> row);
-        LongVector value = LongVector.fromArray(LONGS, values, from + row);
-        sums = sums.add(value, in);
-        highs = highs.add(value.lanewise(VectorOperators.ASHR, 32), in);
-        mins = mins.lanewise(VectorOperators.MIN, value, in);
-        maxes = maxes.lanewise(VectorOperators.MAX, value, in);
-      }
+    for (int row = nextMarked(marks, 0, rows);
+        row < rows;
+        row = nextMarked(marks, row + LONGS.length(), rows)) {
+      VectorMask<Long> in = VectorMask.fromLong(LONGS, marks[row >>> 6] >>> row);
+      LongVector value = LongVector.fromArray(LONGS, values, from + row);
+      sums = sums.add(value, in);
+      highs = highs.add(value.lanewise(VectorOperators.ASHR, 32), in);
+      mins = mins.lanewise(VectorOperators.MIN, value, in);
+      maxes = maxes.lanewise(VectorOperators.MAX, value, in);
     }
     // AVX2 cannot reduce longs to an extreme, and the stand-in for that allocates.
     for (long step = 1; step < LONGS.length(); step *= 2) {
@@ -100,6 +97,15 @@ final class VectorRowKernels implements RowKernels {
     totals[1] = highs.reduceLanes(VectorOperators.ADD);
     totals[2] = mins.lane(0);
     totals[3] = maxes.lane(0);
+  }
+
+  /** Passes over words with no mark, since a small region holds few of a tail's rows. */
+  private static int nextMarked(long[] marks, int from, int rows) {
+    int row = from;
+    while (row < rows && marks[row >>> 6] == 0) {
+      row += Long.SIZE;
+    }
+    return row;
   }
 
   @Override
