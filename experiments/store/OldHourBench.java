@@ -9,27 +9,93 @@ import java.util.Arrays;
 import io.gridfold.bench.workload.QueryMix;
 import io.gridfold.reading.*;
 import io.gridfold.runtime.FileDisk;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.Random;
 
-/** Ages the first tile that StoreBench has left, and times its rewriting and searches. See README.md. */
+/**
+ * Ages two copies of the first tile that StoreBench has left. One rewrites its first hour, and the
+ * other takes that. It then times searches. See README.md.
+ */
 public final class OldHourBench {
-  public static void main(String[] args) {
-    var counters = new Counters();
-    var settings = StoreSettings.standard(384 << 20, 0);
-    var stores = new NodeStores(new FileDisk(Path.of(args[0])), timed(FOLD_NANOS), timed(SEAL_NANOS), () -> 0, counters, settings);
-    TileStore store = stores.open("0", System.out::println);
-    double rows = store.size().rows();
-    long bytes = store.size().sealedBytes();
-    stores.noteRows(Integer.MAX_VALUE, ORIGIN + 3 * settings.recentMillis());
-    store.retain(Box.ALL.during(0, ORIGIN / 3_600_000 * 3_600_000 + 3_600_000));
+  static final Box HOUR = Box.ALL.during(ORIGIN / 3_600_000 * 3_600_000, ORIGIN / 3_600_000 * 3_600_000 + 3_600_000);
+
+  static final class Replica {
+    final Counters counters = new Counters();
+    final FileDisk disk;
+    final TileStore store;
+    DueHour due;
+
+    /** Its files are links to the original's, which stay as they are. */
+    Replica(Path tiles, String name) throws IOException {
+      Path folder = tiles.resolveSibling(name);
+      disk = new FileDisk(folder);
+      disk.delete("0");
+      Files.createDirectories(folder.resolve("0"));
+      try (var files = Files.list(tiles.resolve("0"))) {
+        for (Path file : files.toList()) {
+          Files.createLink(folder.resolve("0").resolve(file.getFileName()), file);
+        }
+      }
+      var settings = StoreSettings.standard(384 << 20, 0);
+      var stores = new NodeStores(disk, timed(FOLD_NANOS), timed(SEAL_NANOS), () -> 0, counters, settings);
+      store = stores.open("0", System.out::println);
+      store.shareOldHours(hour -> due = hour);
+      stores.noteRows(Integer.MAX_VALUE, ORIGIN + 2 * 3_600_000 + 300_000);
+      store.scrub(new Scrub(), 0);
+      drain();
+    }
+
+    /** Returns the CPU time that it took. */
+    long proceed(List<DueHour.Offer> offers) {
+      long start = THREAD.getCurrentThreadCpuTime();
+      due.proceed(offers, offers.isEmpty());
+      drain();
+      return THREAD.getCurrentThreadCpuTime() - start;
+    }
+  }
+
+  static void drain() {
     for (Runnable task; (task = TASKS.get().poll()) != null; ) {
       task.run();
     }
+  }
+
+  static DueHour.Offer offer(Checkpoint hour, FileDisk disk) {
+    return new DueHour.Offer() {
+      public byte[] manifest() {
+        return hour.manifest();
+      }
+
+      public void fetch(String folder, List<String> names, Consumer<Boolean> ended) {
+        for (int i = 0; i < names.size(); i++) {
+          Checkpoint.File file = hour.files().get(i);
+          new Checkpoint.File(names.get(i), file.bytes(), file.body()).writeTo(disk, folder);
+        }
+        ended.accept(true);
+      }
+    };
+  }
+
+  public static void main(String[] args) throws IOException {
+    var writer = new Replica(Path.of(args[0]), "writer");
+    var taker = new Replica(Path.of(args[0]), "taker");
+    TileStore store = taker.store;
+    double rows = store.current().count(HOUR, Cuts.EVER);
+    long written = writer.proceed(List.of());
+    Checkpoint hour = writer.store.durable().regroupedIn(HOUR);
+    long taken = taker.proceed(List.of(offer(hour, taker.disk)));
     System.out.printf(
-        "%.0f M rows: %.0f ns a row, %d regroupings, %d compactions, from %.2f to %.2f bytes a row%n",
-        rows / 1e6, SEAL_NANOS.sum() / rows, counters.get("gridfold_regroupings_total"),
-        counters.get("gridfold_compactions_total"), bytes / rows, store.size().sealedBytes() / rows);
+        "%.0f M rows, and %.1f M beside the hour: rewriting %.0f ns a row, taking %.0f (%d taken), three replicas %.0f; %d segments, %.2f bytes a row%n",
+        rows / 1e6, taker.counters.get("gridfold_store_built_rows_total") / 1e6, written / rows, taken / rows,
+        taker.counters.get("gridfold_old_hours_taken_total"), (written + 2 * taken) / rows, hour.files().size(),
+        hour.files().stream().mapToLong(Checkpoint.File::bytes).sum() / rows);
+    if (!Boolean.getBoolean("searches")) {
+      return;
+    }
     var mix = new QueryMix(WORLD, WORKLOAD.queries().withoutSavedBoxes(), ORIGIN);
     for (long window : new long[] {600_000, 7_200_000, 600_000, 7_200_000}) {
       var random = new Random(window + DIGEST.sum());
