@@ -50,12 +50,20 @@ public final class OldHourBench {
     }
 
     /** Returns the CPU time that it took. */
-    long proceed(List<DueHour.Offer> offers) {
+    long proceed(List<DueHour.Offer> offers) throws IOException {
+      ((Version) store.current()).segments().files.forEach(file -> file.mapped().evict(0, file.file().bytes()));
+      long read = bytesRead();
+      long began = System.nanoTime();
       long start = THREAD.getCurrentThreadCpuTime();
       due.proceed(offers, offers.isEmpty());
       drain();
+      System.out.printf("%d MB read from the disk in %.0f s%n", (bytesRead() - read) / 1_000_000, (System.nanoTime() - began) / 1e9);
       return THREAD.getCurrentThreadCpuTime() - start;
     }
+  }
+
+  static long bytesRead() throws IOException {
+    return Long.parseLong(Files.readString(Path.of("/proc/self/io")).replaceAll("(?s).*\\nread_bytes: (\\d+).*", "$1"));
   }
 
   static void drain() {
@@ -74,6 +82,8 @@ public final class OldHourBench {
         for (int i = 0; i < names.size(); i++) {
           Checkpoint.File file = hour.files().get(i);
           new Checkpoint.File(names.get(i), file.bytes(), file.body()).writeTo(disk, folder);
+          disk.evict(folder + "/" + names.get(i), 0, file.bytes());
+          ((io.gridfold.cell.Run) file.body()).evict();
         }
         ended.accept(true);
       }

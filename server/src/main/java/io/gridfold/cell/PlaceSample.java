@@ -4,6 +4,7 @@ import io.gridfold.cell.codec.Hashes;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /** Evenly many of some sources' rows, by which to divide a box that has too many. Immutable. */
@@ -38,10 +39,17 @@ public final class PlaceSample {
     }
   }
 
-  /** About one in so many of the rows in a box. */
-  public static PlaceSample of(List<? extends RunSource.Stored> sources, Box box, int stride) {
+  /** About one in so many of the rows in a box. It tells of each source that it has read. */
+  public static PlaceSample of(
+      List<? extends RunSource.Stored> sources,
+      Box box,
+      int stride,
+      Consumer<RunSource.Stored> onRead) {
     var sample = new Builder(stride);
-    sources.forEach(source -> source.sample(box, sample));
+    for (RunSource.Stored source : sources) {
+      source.sample(box, sample);
+      onRead.accept(source);
+    }
     return new PlaceSample(box, sample.points).within(box);
   }
 

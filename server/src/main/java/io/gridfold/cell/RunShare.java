@@ -87,6 +87,11 @@ public record RunShare(Run run, int rows, RowTest test) implements RunSource.Sto
     run.read(box, test, sink);
   }
 
+  @Override
+  public void evict() {
+    run.evict();
+  }
+
   /** No fewer than there are. */
   @Override
   public int rowsIn(Box box) {

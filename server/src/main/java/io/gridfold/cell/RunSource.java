@@ -54,6 +54,9 @@ public interface RunSource {
       read(box, draft);
     }
 
+    /** Drops what {@link #read} has brought into the page cache, or most of it. */
+    void evict();
+
     /** Offers a sample evenly many of its rows in a box, and perhaps some beside it. */
     void sample(Box box, PlaceSample.Builder sample);
   }

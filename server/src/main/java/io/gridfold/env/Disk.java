@@ -75,13 +75,24 @@ public interface Disk {
    */
   default void discard(MemorySegment file) {}
 
+  /** Takes the parts of a mapped file that are about to be read. */
+  interface ReadAhead extends Consumer<MemorySegment> {
+    /** Lets go of the pages that it has met in a range, so that {@link #evict} can drop them. */
+    default void release(long from, long until) {}
+  }
+
   /**
-   * Takes the parts of a mapped file that are about to be read. From now on, any other miss waits
-   * for the disk by itself, and reads one page.
+   * From now on, a miss that was not announced waits for the disk by itself, and reads one page.
    */
-  default Consumer<MemorySegment> readAhead(MemorySegment file) {
+  default ReadAhead readAhead(MemorySegment file) {
     return _ -> {};
   }
+
+  /**
+   * Drops a range of a synced file from the page cache, where it would push out pages that are in
+   * use.
+   */
+  default void evict(String path, long from, long until) {}
 
   long size(String path);
 

@@ -71,7 +71,7 @@ public record SlabSource(TileSlab.At at) implements RunSource.Stored {
     SlabVersion slab = at.rows();
     int[] layers = new int[slab.endBin];
     Arrays.setAll(layers, bin -> sink.layerOf(at.cuts().of(slab.millis(bin))));
-    SlabScan scan = slab.columns(box);
+    SlabScan scan = slab.columns(box).sweep();
     while (scan.next()) {
       for (int row = 0; row < scan.size(); row++) {
         sink.add(
@@ -87,6 +87,11 @@ public record SlabSource(TileSlab.At at) implements RunSource.Stored {
     try (var access = scan.open()) {
       sink.nameSensors(access::readId);
     }
+  }
+
+  @Override
+  public void evict() {
+    at.rows().evict();
   }
 
   /** As {@link io.gridfold.cell.Part#scan}. */

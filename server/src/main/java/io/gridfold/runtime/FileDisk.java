@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} on a real folder. Any thread may call it. */
@@ -136,8 +135,13 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public Consumer<MemorySegment> readAhead(MemorySegment file) {
-    return new ReadAdvice(file)::willNeed;
+  public ReadAhead readAhead(MemorySegment file) {
+    return new ReadAdvice(file);
+  }
+
+  @Override
+  public void evict(String path, long from, long until) {
+    PageCache.evict(root.resolve(path), from, until);
   }
 
   @Override

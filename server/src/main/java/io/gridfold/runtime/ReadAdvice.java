@@ -3,11 +3,13 @@ package io.gridfold.runtime;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.gridfold.env.Disk;
 import io.gridfold.env.Tuning;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
 import java.util.Arrays;
 
 /**
@@ -18,9 +20,10 @@ import java.util.Arrays;
  * last minute. Any thread may call it, and a race only changes when advice is given.
  */
 @SuppressWarnings("restricted")
-final class ReadAdvice {
+final class ReadAdvice implements Disk.ReadAhead {
   private static final int MADV_RANDOM = 1;
   private static final int MADV_WILLNEED = 3;
+  private static final int MADV_DONTNEED = 4;
 
   /** Linux may fetch no more than this for one piece of advice. */
   private static final long MOST_BYTES = 128 << 10;
@@ -62,7 +65,27 @@ final class ReadAdvice {
     }
   }
 
-  void willNeed(MemorySegment range) {
+  @Override
+  public void release(long from, long until) {
+    if (from >= until || until > file.byteSize()) {
+      return;
+    }
+    try {
+      advise(file.address() + from, until - from, MADV_DONTNEED);
+    } finally {
+      // Once it is collected, its addresses may be given to something that this would wipe.
+      Reference.reachabilityFence(file);
+    }
+    long[] pages = fetchedLately();
+    Arrays.fill(
+        pages,
+        (int) (from / PAGE_BYTES / Long.SIZE),
+        (int) (until / PAGE_BYTES / Long.SIZE) + 1,
+        0);
+  }
+
+  @Override
+  public void accept(MemorySegment range) {
     long[] pages = fetchedLately();
     long missing = 0;
     long offset = range.address() - file.address();

@@ -249,7 +249,8 @@ final class DiskWork {
     List<Run> workable = all.stream().filter(node.policy::mayRewrite).toList();
     if (!kept.equals(trimmedTo)) {
       for (Run run : workable) {
-        if (isWorthTrimming(run.rowsIn(kept), run.rows())) {
+        Box needed = expiresSoon(run, kept) ? kept.during(0, kept.untilMillis()) : kept;
+        if (isWorthTrimming(run.rowsIn(needed), run.rows())) {
           return compact(List.of(run), kept);
         }
       }
@@ -275,6 +276,15 @@ final class DiskWork {
       }
     }
     return hours.step(old, version.segments(), kept, job);
+  }
+
+  /**
+   * Whether the horizon will have passed a regrouped segment within an hour. Trimming it meanwhile
+   * would cost each replica up to three times what regrouping it did.
+   */
+  private boolean expiresSoon(Run run, Box kept) {
+    long leftMillis = run.usualTimes().untilMillis() - kept.fromMillis();
+    return run.hasPeriod() && leftMillis > 0 && leftMillis <= node.hourMillis();
   }
 
   /** Whether enough of a file lies outside the tile's box to pay for rewriting it. */

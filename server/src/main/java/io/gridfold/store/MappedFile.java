@@ -11,6 +11,7 @@ import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +27,8 @@ final class MappedFile implements Run.Source, SlabFile.Source {
 
   /** One that its run has let go of holds the file until it is collected. */
   private final List<Reference<MemorySegment>> made = new ArrayList<>(0);
+
+  private final List<Reference<Disk.ReadAhead>> readers = new ArrayList<>(0);
 
   private int holders;
   private boolean ended;
@@ -65,7 +68,25 @@ final class MappedFile implements Run.Source, SlabFile.Source {
 
   @Override
   public Consumer<MemorySegment> readAhead(MemorySegment file) {
-    return disk.readAhead(file);
+    Disk.ReadAhead reader = disk.readAhead(file);
+    synchronized (this) {
+      readers.removeIf(earlier -> earlier.refersTo(null));
+      readers.add(new WeakReference<>(reader));
+    }
+    return reader;
+  }
+
+  @Override
+  public void evict(long from, long until) {
+    List<Reference<Disk.ReadAhead>> known;
+    synchronized (this) {
+      known = List.copyOf(readers);
+    }
+    known.stream()
+        .map(Reference::get)
+        .filter(Objects::nonNull)
+        .forEach(one -> one.release(from, until));
+    disk.evict(name(), from, until);
   }
 
   /** Throws {@link OutdatedException} if it is too late. */

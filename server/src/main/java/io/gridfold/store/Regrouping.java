@@ -172,7 +172,7 @@ final class Regrouping {
   private void plan(Work now, Box box) {
     if (!box.isEmpty() && !now.sourcesOf(box).isEmpty()) {
       int stride = Math.ceilDiv(node.settings.segmentRows(), POINTS_A_SEGMENT);
-      now.left.add(PlaceSample.of(now.sourcesOf(box), box, stride));
+      now.left.add(PlaceSample.of(now.sourcesOf(box), box, stride, source -> evict(now, source)));
     }
   }
 
@@ -181,6 +181,16 @@ final class Regrouping {
     if (!(work instanceof Work now) || now.ending) {
       return false;
     }
+    long startNanos = node.cpuClock.getAsLong();
+    boolean stepped = step(now, job);
+    if (now.period != null) {
+      (now.taken == null ? node.rewritingNanos : node.takingNanos)
+          .accept(node.cpuClock.getAsLong() - startNanos);
+    }
+    return stepped;
+  }
+
+  private boolean step(Work now, Job job) {
     if (now.taken instanceof TakenHour taken && taken.state() != TakenHour.State.PROVEN) {
       return take(now, taken, job);
     }
@@ -247,6 +257,15 @@ final class Regrouping {
     }
     if (segment != null) {
       now.written.add(segment);
+      evict(now, segment.run());
+    }
+    sources.forEach(source -> evict(now, source));
+  }
+
+  /** An hour can be as large as the page cache, and must not take that from the live windows. */
+  private void evict(Work now, RunSource.Stored file) {
+    if (now.period != null && node.isOld(file)) {
+      file.evict();
     }
   }
 

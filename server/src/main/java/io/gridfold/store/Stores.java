@@ -20,6 +20,7 @@ public interface Stores {
         env.queryLoops().load().asFeed(env.folding()),
         env.background(),
         env.loop()::nanoTime,
+        env.loop()::cpuNanos,
         env.meters(),
         settings);
   }

@@ -122,7 +122,7 @@ final class TakenHour {
     }
     if (undigested.peek() instanceof RunSource.Stored source) {
       return node.withRoomFor(
-          source.sensorCount() / SENSORS_A_ROW, job, () -> own.add(undigested.remove(), box));
+          source.sensorCount() / SENSORS_A_ROW, job, () -> digest(undigested.remove()));
     }
     if (late > 0 && 2 * late <= node.settings.segmentRows() && !unsearched.isEmpty()) {
       return node.withRoomFor(2 * late, job, () -> keepLateRows(unsearched.remove(), late));
@@ -148,10 +148,18 @@ final class TakenHour {
         theirs.addChecking(segment.run(), box);
         return segment;
       });
+      segment.run().evict();
       segments.add(segment);
       taken.add(segment.run());
     } catch (DamagedFileException damage) {
       refuse(String.valueOf(damage.getMessage()));
+    }
+  }
+
+  private void digest(RunSource.Stored source) {
+    own.add(source, box);
+    if (node.isOld(source)) {
+      source.evict();
     }
   }
 

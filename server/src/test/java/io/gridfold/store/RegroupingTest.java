@@ -99,7 +99,7 @@ class RegroupingTest {
   }
 
   @Example
-  void aShortWindowScansAboutAsLittleAsBeforeAlsoOnceARetentionCutsTheHour() {
+  void aShortWindowScansAboutAsLittleAsBeforeAlsoOnceARetentionCutsTheDay() {
     Rig rig = withOneHour(1);
     var box = new Box(SIDE / 8, 7 * SIDE / 8, SIDE / 8, 7 * SIDE / 8, HOUR + 700, HOUR + 870);
     long before = scanned(rig, box);
@@ -108,6 +108,11 @@ class RegroupingTest {
     assertEquals(1, rig.counters.get(DONE));
     assertTrue(scanned(rig, box) < 1.5 * before, scanned(rig, box) + " of " + before);
 
+    // To a node with shorter hours this is a day, which does not expire soon.
+    var shorter = new StoreSettings(4, 256, 3, 256, 256, HOUR / 24, 0, 0);
+    rig.store =
+        new NodeStores(rig.disk, rig.tasks::add, rig.counters, shorter)
+            .open("tile", rig.damage::add);
     long rows = rig.store.size().rows();
     Box kept = Box.ALL.during(HOUR + 400, Box.FOREVER);
     rig.store.retain(kept);
@@ -116,6 +121,23 @@ class RegroupingTest {
     assertTrue(scanned(rig, box) < 1.5 * before, scanned(rig, box) + " of " + before);
     assertEquals(1, rig.counters.get(DONE));
     BruteForce.verify(rig.store.current(), rig.held, kept, rig.random);
+  }
+
+  @Example
+  void anHourThatExpiresIsNotRewrittenAgainAndGoesWhole() {
+    Rig rig = withOneHour(1);
+    age(rig);
+    rig.settle();
+    long built = rig.counters.get("gridfold_store_built_rows_total");
+    for (long horizon = HOUR; horizon <= 2 * HOUR; horizon += HOUR / 10) {
+      Box kept = Box.ALL.during(horizon, Box.FOREVER);
+      rig.store.retain(kept);
+      rig.settle();
+      BruteForce.verify(rig.store.current(), rig.held, kept, rig.random);
+    }
+    assertEquals(built, rig.counters.get("gridfold_store_built_rows_total"));
+    assertEquals(
+        rig.held.stream().filter(row -> row.time() >= 2 * HOUR).count(), rig.store.size().rows());
   }
 
   @Property(tries = 25)

@@ -73,6 +73,7 @@ public final class Probe implements Monitor {
       addMergeLag(figures, byUrl.values());
       if (!byUrl.isEmpty()) {
         addCosts(figures, byUrl.values(), seconds);
+        addOldHours(figures, byUrl.values(), seconds);
       }
       status().ifPresent(status -> addStatus(figures, status, byUrl, seconds));
       if (byUrl.size() < after.size()) {
@@ -111,6 +112,36 @@ public final class Probe implements Monitor {
         "max_rss_mib", most(nodes, n -> n.now().value("process_resident_memory_bytes")) / MIB);
     figures.put("max_msgs_s", most(nodes, Spent::messages) / seconds);
     figures.put("max_conns", most(nodes, n -> n.now().value(CONNECTIONS)));
+  }
+
+  /**
+   * Only while some are regrouped. The time for a row is that of three replicas, without the
+   * fetching, and is rough in a stretch with few hours.
+   */
+  private static void addOldHours(
+      Map<String, Double> figures, Collection<Spent> nodes, double seconds) {
+    double hours = gained(nodes, "gridfold_regroupings_total");
+    double cpu = gained(nodes, "gridfold_old_hours_cpu_seconds_total");
+    double rows =
+        gained(nodes, "gridfold_old_rows_rewritten_total")
+            + gained(nodes, "gridfold_old_rows_taken_total");
+    if (hours > 0 || cpu > 0) {
+      double taken = gained(nodes, "gridfold_old_hours_taken_total");
+      figures.put("old_hours_rewritten", hours - taken);
+      figures.put("old_hours_taken", taken);
+      figures.put("old_hours_refused", gained(nodes, "gridfold_old_hours_refused_total"));
+      figures.put("old_hours_overdue", gained(nodes, "gridfold_old_hours_overdue_total"));
+    }
+    if (cpu > 0) {
+      figures.put("old_hours_cores", cpu / seconds);
+    }
+    if (rows > 0) {
+      figures.put("old_row_ns", COPIES * cpu * 1e9 / rows);
+    }
+  }
+
+  private static double gained(Collection<Spent> nodes, String counter) {
+    return nodes.stream().mapToDouble(node -> node.gained().value(counter)).sum();
   }
 
   private void addStatus(

@@ -79,7 +79,7 @@ public final class Lines {
   /** Whether the load was held, at what cost, and how each minute went. */
   static String outcome(StepResult step) {
     var costs = new LinkedHashMap<>(step.cluster());
-    costs.keySet().retainAll(COSTS);
+    costs.keySet().removeIf(name -> !COSTS.contains(name) && !name.startsWith("old_"));
     return "  "
         + held(step)
         + (costs.isEmpty() ? "" : "; " + figures(costs))

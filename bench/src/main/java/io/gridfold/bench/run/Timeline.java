@@ -21,7 +21,14 @@ import java.util.function.Consumer;
  */
 public final class Timeline {
   private static final List<String> SHOWN =
-      List.of("lag_p99_ms", "cores", "max_anon_mib", "buffer_mib", "folders_mib", "tiles");
+      List.of(
+          "lag_p99_ms",
+          "cores",
+          "old_hours_cores",
+          "max_anon_mib",
+          "buffer_mib",
+          "folders_mib",
+          "tiles");
 
   /** A query's time-out starts only when the generator has got to it. */
   private static final long SLACK_NANOS = 500_000_000;

@@ -7,6 +7,8 @@ import io.gridfold.hot.memory.Allocator;
 import io.gridfold.hot.memory.Pages;
 import io.gridfold.hot.memory.Space;
 import io.gridfold.hot.slab.Slab;
+import io.gridfold.hot.slab.Stripes;
+import io.gridfold.kernel.Packed;
 import io.gridfold.reading.Box;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.SoftReference;
@@ -36,6 +38,9 @@ public final class SlabFile implements Mappable {
     default Consumer<MemorySegment> readAhead(MemorySegment file) {
       return _ -> {};
     }
+
+    /** See {@link io.gridfold.env.Disk#evict}. */
+    default void evict(long from, long until) {}
 
     /** Keeps the bytes readable, or throws if it is too late for that. */
     default Hold hold() {
@@ -155,6 +160,17 @@ public final class SlabFile implements Mappable {
   /** For a salvage: from now on it reads these pages, however they end. */
   synchronized void readFrom(Pages pages) {
     kept = new Mapped(pages);
+  }
+
+  /**
+   * Drops what it holds by leaf from the page cache. The rest is a quarter of it, and a scan of any
+   * box would read that again in thousands of small pieces.
+   */
+  void evictLeaves(Slab.Kind kind) {
+    long firstLeaf = Stripes.column(slab(kind).stripes.directory(0), 0, Stripes.LONS);
+    long leavesAt = Packed.address(firstLeaf, 0) - Space.FILE;
+    source.evict(0, outline.sensors().idsAt() / Pages.BODY_BYTES * Pages.BYTES);
+    source.evict(Math.max(0, leavesAt) / Pages.BODY_BYTES * Pages.BYTES, byteSize());
   }
 
   /** Lets go of its directory, unless that has been used since the last call. */

@@ -111,6 +111,12 @@ public final class SlabScan {
     return this;
   }
 
+  /** Has the disk fetch large pieces however small the box is, since its neighbours follow. */
+  public SlabScan sweep() {
+    sweeping = true;
+    return this;
+  }
+
   /** The rows of the batch, which may be none. */
   public int size() {
     return size;
@@ -132,7 +138,7 @@ public final class SlabScan {
         Slab slab = access.view(endBin - 1).slab();
         met = new int[2 * MetCells.MOST];
         cells = slab.cellBounds.find(box.extent(), met, masks);
-        sweeping = 4 * cells > slab.cells && chosen == null;
+        sweeping |= 4 * cells > slab.cells && chosen == null;
       } else if (bin == firstBin && row == 0 && !findLeaves(access)) {
         cell++;
       } else {

@@ -146,6 +146,11 @@ public final class SlabVersion {
     return new ScannedRows(columns(box));
   }
 
+  /** Drops most of its files from the page cache. */
+  public void evict() {
+    filesNow().forEach(file -> file.evictLeaves(stored.kind()));
+  }
+
   /** The same with codes in place of the sensors' ids. */
   public SlabScan columns(Box box) {
     return columns(box, HotShape.MOST_SCAN_ROWS);

@@ -40,6 +40,11 @@ final class CopyPass {
     void onWhole();
 
     void onBroken(String why);
+
+    /** Whether the files may stay in the page cache. Any thread may ask. */
+    default boolean wantsThemCached() {
+      return true;
+    }
   }
 
   /** A peer's offer. */
@@ -192,6 +197,9 @@ final class CopyPass {
       }
     } catch (DiskFullException _) {
       return false;
+    }
+    if (last && !listener.wantsThemCached()) {
+      context.env().disk().evict(folder + "/" + file.name(), 0, file.bytes());
     }
     return !last || closeFile();
   }

@@ -1,5 +1,6 @@
 package io.gridfold.tile.replica;
 
+import io.gridfold.cell.Run;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.OutdatedException;
@@ -138,8 +139,16 @@ public final class CopyServer {
     }
     Checkpoint.File file = checkpoint.files().get(ask.file());
     try (var _ = checkpoint.hold()) {
-      return DamagedFileException.whileMapped(
-          () -> file.contents(ask.offset(), ask.length()).toArray(ValueLayout.JAVA_BYTE));
+      byte[] bytes =
+          DamagedFileException.whileMapped(
+              () -> file.contents(ask.offset(), ask.length()).toArray(ValueLayout.JAVA_BYTE));
+      if (ask.offset() + ask.length() == file.bytes()
+          && file.body() instanceof Run run
+          && run.hasPeriod()) {
+        // An old hour must not take the page cache from the live windows.
+        run.evict();
+      }
+      return bytes;
     } catch (DamagedFileException | OutdatedException _) {
       return new byte[0];
     }

@@ -242,6 +242,11 @@ final class HourSharing {
             }
 
             @Override
+            public boolean wantsThemCached() {
+              return false;
+            }
+
+            @Override
             public void onWritten(int bytes) {}
 
             @Override
