@@ -3,6 +3,8 @@
 home=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 root=$home/../..
 : "${WORK:?}" "${CORES:=0-3}" "${LOAD_CORES:=4}" "${PORT:=8400}" "${CHECKOUT:=$root}"
+mkdir -p "$WORK"
+export WORK CORES LOAD_CORES PORT CHECKOUT
 export GRIDFOLD_NO_BUILD=1 GRIDFOLD_NO_PREPARE=1
 jdk=$("$root/bin/gridfold" --java-home)
 
