@@ -63,6 +63,7 @@ public final class Drills {
     DIRECTIONS,
     DISTRICTS,
     ROADS,
+    ROADS_WITH_SENSORS,
     PAGES,
     CROWD,
     ONE_DISTRICT,
@@ -123,7 +124,7 @@ public final class Drills {
         case STORM -> storm.stored().plus(lateness).plus(recoveryTime).plus(time);
         case OUTAGE -> outage.plus(lateness).plus(recoveryTime);
         case BACKFILL -> Run.BACKFILL_AGE.plusDays(1);
-        case LONG_SERIES, DISTRICTS, ROADS, PAGES -> Duration.ofMinutes(12);
+        case LONG_SERIES, DISTRICTS, ROADS, ROADS_WITH_SENSORS, PAGES -> Duration.ofMinutes(12);
         default -> Duration.ZERO;
       };
     }
@@ -223,7 +224,7 @@ public final class Drills {
       case MOVING -> focused(drill, Focus.MOVING);
       case DIRECTIONS -> focused(drill, Focus.DIRECTIONS);
       case DISTRICTS -> many(drill, Atlas.districts(run.world()), Duration.ofSeconds(1));
-      case ROADS -> many(drill, Atlas.roads(run.world(), ROAD_SEGMENTS), Duration.ofMinutes(1));
+      case ROADS, ROADS_WITH_SENSORS -> many(drill, Atlas.roads(run.world(), ROAD_SEGMENTS), Duration.ofMinutes(1));
       case PAGES ->
           led(
               drill,
@@ -248,7 +249,7 @@ public final class Drills {
   }
 
   private List<Step> many(Drill drill, List<Outline> regions, Duration period) {
-    var user = new ManyRegions(run, api, settings.time());
+    var user = new ManyRegions(run, api, settings.time(), drill == Drill.ROADS_WITH_SENSORS);
     return led(drill, queries -> user.ask(regions, period, queries));
   }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A user who asks for the last ten minutes of many regions in one request, again and again. */
-record ManyRegions(Run run, Api api, Duration duration) {
+record ManyRegions(Run run, Api api, Duration duration, boolean withSensors) {
   private static final long WINDOW_MILLIS = 600_000;
   private static final int OFFERED_A_REPLY = 40;
   private static final String TIMES = "times";
@@ -33,7 +33,7 @@ record ManyRegions(Run run, Api api, Duration duration) {
             .collect(
                 Collectors.joining(",", "{\"type\":\"FeatureCollection\",\"features\":[", "]}"))
             .getBytes(UTF_8);
-    String path = api.access().path("aggregate?from=now-" + WINDOW_MILLIS + "ms&to=now");
+    String path = api.access().path("aggregate?from=now-" + WINDOW_MILLIS + "ms&to=now") + (withSensors ? "&with=sensors" : "");
     var tally = new Tally();
     String first = "";
     String failure = "";
