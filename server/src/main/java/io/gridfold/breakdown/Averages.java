@@ -4,7 +4,6 @@ import io.gridfold.env.SecretHash;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Compares the averages of some entries exactly, each as a whole number and a remainder. Entries
@@ -12,12 +11,25 @@ import java.util.stream.IntStream;
  */
 final class Averages {
   private final SensorSums sums;
+  private final int first;
   private final long[] wholes;
 
   Averages(SensorSums sums) {
+    this(sums, 0, sums.used);
+  }
+
+  /** Those of a range of entries. */
+  Averages(SensorSums sums, int first, int until) {
     this.sums = sums;
-    wholes = new long[sums.size()];
-    Arrays.setAll(wholes, index -> floorOfAverage(sums.words, sums.width * index));
+    this.first = first;
+    wholes = new long[(until - first) / sums.width];
+    for (int index = 0; index < wholes.length; index++) {
+      wholes[index] = floorOfAverage(sums.words, entry(index));
+    }
+  }
+
+  private int entry(int index) {
+    return first + sums.width * index;
   }
 
   private static long floorOfAverage(long[] words, int entry) {
@@ -37,34 +49,48 @@ final class Averages {
   }
 
   private long count(int index) {
-    return Entries.count(sums.words, sums.width * index);
+    return Entries.count(sums.words, entry(index));
   }
 
   private long remainder(int index) {
-    return SensorSums.sumLow(sums.words, sums.width * index) - wholes[index] * count(index);
+    return SensorSums.sumLow(sums.words, entry(index)) - wholes[index] * count(index);
   }
 
-  /** The one at a rank from 0, by quickselect. Nobody can foresee its pivots. */
+  /** Where the lower middle one begins. */
+  int middle() {
+    return entry(at((wholes.length - 1) / 2));
+  }
+
+  /**
+   * The one at a rank from 0, by quickselect. Nobody can foresee its pivots. Each is written to
+   * both sides, and only a count moves on, since a branch would be mispredicted half of the time.
+   */
   int at(int rank) {
-    int[] order = IntStream.range(0, wholes.length).toArray();
-    for (int from = 0, until = order.length; ; ) {
-      int hash = SecretHash.finish(SecretHash.term(0, from) + SecretHash.term(1, until));
-      int pivot = order[from + Math.floorMod(hash, until - from)];
-      int lower = from;
-      int higher = until;
-      for (int at = from; at < higher; ) {
-        int own = order[at];
+    int[] left = new int[wholes.length];
+    int[] above = new int[wholes.length];
+    Arrays.setAll(left, index -> index);
+    for (int size = left.length; ; ) {
+      int hash = SecretHash.finish(SecretHash.term(0, rank) + SecretHash.term(1, size));
+      int pivot = left[Math.floorMod(hash, size)];
+      int lower = 0;
+      int higher = 0;
+      for (int at = 0; at < size; at++) {
+        int own = left[at];
         int sign = compare(own, pivot);
-        int place = sign < 0 ? lower++ : sign > 0 ? --higher : at;
-        order[at] = order[place];
-        order[place] = own;
-        at += sign > 0 ? 0 : 1;
+        left[lower] = own;
+        above[higher] = own;
+        lower += sign >>> 31;
+        higher += -sign >>> 31;
       }
-      if (rank >= lower && rank < higher) {
+      if (rank < lower) {
+        size = lower;
+      } else if (rank >= size - higher) {
+        rank -= size - higher;
+        size = higher;
+        System.arraycopy(above, 0, left, 0, size);
+      } else {
         return pivot;
       }
-      from = rank < lower ? from : higher;
-      until = rank < lower ? lower : until;
     }
   }
 }

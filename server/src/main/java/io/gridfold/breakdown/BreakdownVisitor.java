@@ -9,6 +9,7 @@ import io.gridfold.walk.RowChunk;
 import io.gridfold.walk.ValueScale;
 import io.gridfold.walk.Visitor;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -205,14 +206,17 @@ public final class BreakdownVisitor implements Visitor {
     totals.addWork(cells, scanned, buffered);
   }
 
-  /** For {@link TileTallies}. */
-  public long[] pack() {
+  /** For {@link TileTallies}. It is told of which buckets no other tile has rows. */
+  public long[] pack(IntPredicate isWhole) {
     if (!full) {
       moveCounts();
       bySensor.merge();
     }
-    return isTooLong()
-        ? TileTallies.packTotals(totals)
-        : TileTallies.pack(totals, byValue, bySensor.sums, bySensor.sensors);
+    if (isTooLong()) {
+      return TileTallies.packTotals(totals);
+    }
+    boolean needsIds = !asked.middleOnly() || bySensor.sums.settle(isWhole);
+    return TileTallies.pack(
+        totals, byValue, bySensor.sums, needsIds ? bySensor.sensors : new DistinctSensors());
   }
 }

@@ -3,6 +3,7 @@ package io.gridfold.breakdown;
 import io.gridfold.reading.Totals;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * A count and a sum for pairs of a bucket and a sensor, and perhaps the extremes and the last
@@ -13,6 +14,8 @@ final class SensorSums extends Entries {
   private static final int SENSOR_AND_SUM_HIGH = 1;
 
   private static final int SUM_LOW = 2;
+
+  static final int WIDTH = 3;
 
   /** The further words of an entry with its last reading. Time, place and value are its order. */
   static final int MIN = 3;
@@ -29,7 +32,7 @@ final class SensorSums extends Entries {
   private int[] latest = {};
 
   SensorSums(boolean withLast) {
-    super(withLast ? TAGS + 1 : MIN);
+    super(withLast ? TAGS + 1 : WIDTH);
     this.withLast = withLast;
   }
 
@@ -127,6 +130,33 @@ final class SensorSums extends Entries {
           others[other + TAGS]);
     }
     add(entry, count(others, other), sumHigh(others, other), sumLow(others, other));
+  }
+
+  /**
+   * <b>Settles</b> some buckets: each keeps only its middle sensor's entry, with the complement of
+   * its number of sensors in that one's place. The entries must be distinct and in order of bucket.
+   * Says whether any other entry is left.
+   */
+  boolean settle(IntPredicate buckets) {
+    boolean othersLeft = false;
+    int kept = 0;
+    for (int from = 0, until = 0; from < used; from = until) {
+      while (until < used && bucket(words, until) == bucket(words, from)) {
+        until += width;
+      }
+      if (buckets.test(bucket(words, from))) {
+        System.arraycopy(words, new Averages(this, from, until).middle(), words, kept, width);
+        setSensor(kept, ~((until - from) / width));
+        kept += width;
+      } else {
+        System.arraycopy(words, from, words, kept, until - from);
+        kept += until - from;
+        othersLeft = true;
+      }
+    }
+    Arrays.fill(words, kept, used, 0);
+    used = kept;
+    return othersLeft;
   }
 
   void clear() {

@@ -46,9 +46,20 @@ public record WindowTallies(PlaceTallies place, int fromBucket, int untilBucket)
 
   /** The window must have a reading. */
   public MiddleSensor middleSensor() {
+    for (TileTallies tile : place.tiles) {
+      int entry = tile.first(tile.sensorsAt, tile.idsAt, SensorSums.WIDTH, fromBucket);
+      if (entry < tile.idsAt
+          && Entries.bucket(tile.words, entry) == fromBucket
+          && SensorSums.sensor(tile.words, entry) < 0) {
+        // That tile has settled the bucket.
+        return middle(~SensorSums.sensor(tile.words, entry), tile.words, entry);
+      }
+    }
     SensorSums all = place.sensorsIn(fromBucket, untilBucket);
-    int entry = all.width * new Averages(all).at((all.size() - 1) / 2);
-    return new MiddleSensor(
-        all.size(), SensorSums.sum(all.words, entry), Entries.count(all.words, entry));
+    return middle(all.size(), all.words, new Averages(all).middle());
+  }
+
+  private static MiddleSensor middle(int sensors, long[] words, int entry) {
+    return new MiddleSensor(sensors, SensorSums.sum(words, entry), Entries.count(words, entry));
   }
 }

@@ -1,5 +1,6 @@
 package io.gridfold.reading;
 
+import io.gridfold.region.Extent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -110,6 +111,15 @@ public record Buckets(
   /** A bucket's number in {@link Totals}. */
   public int index(int column, int row, int span) {
     return (span * rows() + row) * columns() + column;
+  }
+
+  /** Whether a box holds all the readings that count in a bucket. */
+  public boolean liesIn(int bucket, Box box) {
+    if (selection == null || selection.regions().isEmpty()) {
+      return box.contains(bounds());
+    }
+    Extent region = selection.regions().get(bucket / (columns() * rows() * spans())).bounds();
+    return box.contains(Box.of(region).intersect(bounds()));
   }
 
   public Box bounds() {

@@ -101,7 +101,7 @@ record Version(
       for (int at = 0; at < bounds.length; at += 2) {
         offer(walk.during(bounds[at], bounds[at + 1]));
       }
-      return segments.read(visitor::pack);
+      return segments.read(() -> visitor.pack(bucket -> buckets.liesIn(bucket, clip)));
     }
     var totals = new Totals(buckets.count());
     aggregate(clip, buckets, totals);

@@ -180,7 +180,7 @@ public final class MemoryService implements Service {
     new RowSet(0)
         .with(new StoredRows(rows.build(), Cuts.of(1, rows.size())))
         .offer(0, Walk.of(Box.ALL, part, visitor));
-    return List.of(visitor.pack());
+    return List.of(visitor.pack(bucket -> part.liesIn(bucket, Box.ALL)));
   }
 
   /** A piece's readings, as if two tiles held them. */

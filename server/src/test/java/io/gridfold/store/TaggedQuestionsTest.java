@@ -193,6 +193,7 @@ class TaggedQuestionsTest {
     if (buckets.count() == 1) {
       verifyLasts(buckets, expected.getOrDefault(0, List.of()));
     }
+    verifyMiddles(buckets, expected);
     for (int bucket = 0; bucket < buckets.count(); bucket++) {
       List<Reading> own = expected.getOrDefault(bucket, List.of());
       long[] values = own.stream().mapToLong(Reading::value).sorted().toArray();
@@ -212,6 +213,30 @@ class TaggedQuestionsTest {
         }
       }
     }
+  }
+
+  /** As two tiles, each of which settles the buckets that lie in it. */
+  private void verifyMiddles(Buckets buckets, Map<Integer, List<Reading>> expected) {
+    var middles =
+        buckets.with(
+            buckets.fold(),
+            new Breakdown(false, true, false, true, new long[] {0, Box.FOREVER}, 1 << 20));
+    int line = random.nextInt(1 << 20);
+    int instant = random.nextInt(HOUR, 3 * HOUR);
+    Box all = Box.ALL;
+    List<Box> clips =
+        random.nextBoolean()
+            ? List.of(all.during(0, instant), all.during(instant, Box.FOREVER))
+            : List.of(
+                new Box(all.lonFromE7(), line, all.latFromE7(), all.latUntilE7(), 0, Box.FOREVER),
+                new Box(line, all.lonUntilE7(), all.latFromE7(), all.latUntilE7(), 0, Box.FOREVER));
+    var tiles =
+        new PlaceTallies(
+            clips.stream()
+                .map(clip -> new TileTallies(rig.store.current().packed(clip, middles)))
+                .toList());
+    expected.forEach((bucket, own) ->
+        verifySensors(own, new WindowTallies(tiles, bucket, bucket + 1).middleSensor()));
   }
 
   /** In strips, whose rows the gateway must join as it does tiles'. */

@@ -213,7 +213,7 @@ public final class AggregateQuery {
   private void tally(QuerySteps<Answered> steps) {
     steps.askTallies(
         parts(),
-        extras.breakdown(windows),
+        extras.breakdown(scope, windows),
         answer -> new Tallying(scope, windows, extras, answer, requireFew(answer)).start(steps));
   }
 

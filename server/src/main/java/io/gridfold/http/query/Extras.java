@@ -91,9 +91,11 @@ record Extras(List<Integer> percentiles, boolean sensors) {
         .toList();
   }
 
-  Breakdown breakdown(Windows windows) {
+  /** A body's regions are never divided among parts, as the URL's place may be. */
+  Breakdown breakdown(Scope scope, Windows windows) {
+    boolean middleOnly = sensors && scope.features() != null && windows.count() == 1;
     return new Breakdown(
-        !percentiles.isEmpty(), sensors, windows.stretches(), Breakdown.MOST_WORDS);
+        !percentiles.isEmpty(), sensors, false, middleOnly, windows.stretches(), Breakdown.MOST_WORDS);
   }
 
   /** Throws a 413 if windows with so many readings together are too many to scan. */
