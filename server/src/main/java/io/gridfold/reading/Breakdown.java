@@ -11,7 +11,12 @@ package io.gridfold.reading;
  * @param mostWords a tile's answer that would be longer has only the totals
  */
 public record Breakdown(
-    boolean byValue, boolean bySensor, boolean withLast, boolean middleOnly, long[] stretchesMillis, int mostWords) {
+    boolean byValue,
+    boolean bySensor,
+    boolean withLast,
+    boolean middleOnly,
+    long[] stretchesMillis,
+    int mostWords) {
   /** It keeps a tile's answer well within one message. */
   public static final int MOST_WORDS = 32 << 20;
 

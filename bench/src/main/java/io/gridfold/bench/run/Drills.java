@@ -224,7 +224,8 @@ public final class Drills {
       case MOVING -> focused(drill, Focus.MOVING);
       case DIRECTIONS -> focused(drill, Focus.DIRECTIONS);
       case DISTRICTS -> many(drill, Atlas.districts(run.world()), Duration.ofSeconds(1));
-      case ROADS, ROADS_WITH_SENSORS -> many(drill, Atlas.roads(run.world(), ROAD_SEGMENTS), Duration.ofMinutes(1));
+      case ROADS, ROADS_WITH_SENSORS ->
+          many(drill, Atlas.roads(run.world(), ROAD_SEGMENTS), Duration.ofMinutes(1));
       case PAGES ->
           led(
               drill,

@@ -33,7 +33,9 @@ record ManyRegions(Run run, Api api, Duration duration, boolean withSensors) {
             .collect(
                 Collectors.joining(",", "{\"type\":\"FeatureCollection\",\"features\":[", "]}"))
             .getBytes(UTF_8);
-    String path = api.access().path("aggregate?from=now-" + WINDOW_MILLIS + "ms&to=now") + (withSensors ? "&with=sensors" : "");
+    String path =
+        api.access().path("aggregate?from=now-" + WINDOW_MILLIS + "ms&to=now")
+            + (withSensors ? "&with=sensors" : "");
     var tally = new Tally();
     String first = "";
     String failure = "";

@@ -95,7 +95,12 @@ record Extras(List<Integer> percentiles, boolean sensors) {
   Breakdown breakdown(Scope scope, Windows windows) {
     boolean middleOnly = sensors && scope.features() != null && windows.count() == 1;
     return new Breakdown(
-        !percentiles.isEmpty(), sensors, false, middleOnly, windows.stretches(), Breakdown.MOST_WORDS);
+        !percentiles.isEmpty(),
+        sensors,
+        false,
+        middleOnly,
+        windows.stretches(),
+        Breakdown.MOST_WORDS);
   }
 
   /** Throws a 413 if windows with so many readings together are too many to scan. */
