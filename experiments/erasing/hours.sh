@@ -19,7 +19,10 @@ start() {
   cluster=$!
   get /readyz >/dev/null
 }
-stop() { kill "$cluster" && wait "$cluster" || true; }
+stop() {
+  kill "$cluster"
+  wait "$cluster" || true
+}
 trap stop EXIT
 
 start

@@ -309,6 +309,38 @@ final class ErasuresTest {
     assertEquals(List.of(), erasures());
   }
 
+  @Test
+  void aClusterTakesNoMoreSensorsThanItsLimit() {
+    start(1, Scene.oneTile(), 1);
+    List<String> ids = IntStream.range(0, Erasure.MOST_SENSORS).mapToObj(at -> "s" + at).toList();
+    List<Box> early = List.of(Box.ALL.during(0, 1));
+    var full = ErasureRule.of(early, 0, 0, ids);
+    int most = Erasure.MOST_SENSORS_IN_A_CLUSTER / ids.size();
+    for (int i = 0; i < most; i++) {
+      String name = "e" + i;
+      call(node -> Client.naming(node).erase(DATASET, name, full)).resultNow();
+    }
+    var one = ErasureRule.of(early, 0, 0, List.of("one more"));
+    assertEquals(Reason.TOO_LARGE, refusal(node -> Client.naming(node).erase(DATASET, "a", one)));
+    assertEquals(most, erasures().size());
+  }
+
+  @Test
+  void aNodeThatWasAwayHasErasedByTheTimeItIsReady() {
+    start(1, Scene.oneTile().with("giveUpNanos", 2 * SECONDS), 3);
+    scene.awaitTrim();
+    write(first);
+    Member away = scene.nodes().getLast();
+    rig.cluster().holdDown(away);
+    away.host().losePower();
+    erase("driver-0", DRIVER);
+    feedUntilDone("driver-0");
+    rig.cluster().release(away);
+    assertTrue(scene.world.runUntil(away::isReady, 60 * SECONDS));
+    feed.searchFiles(away);
+    check();
+  }
+
   private Set<Reading> recovered() {
     var folders = new TreeMap<String, Disk>();
     scene.nodes().forEach(node -> folders.put(node.name(), node.host().disk().durable()));

@@ -2,6 +2,7 @@ package io.gridfold.cli.operator;
 
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -144,6 +146,23 @@ class ErasureRulesIT {
     Gridfold.Result result =
         Gridfold.run("import", "--dataset", dataset, file, "--url", cluster.url(0));
     return result.succeeded() + result.err();
+  }
+
+  @Test
+  void aRowThatHasAlsoExpiredCountsAsThatAndTheLogNamesOnlyTheId() throws Exception {
+    send("PUT", "/v1/datasets/brief?retention=1d", "");
+    long now = System.currentTimeMillis();
+    assertEquals(202, erase("brief", "\"sensors\": [\"a-driver\"], \"to\": " + (now + 1)));
+    JsonNode reply =
+        cluster.write(
+            0, "brief", HEADER + "a-driver," + START + ",1,1,1\na-driver," + now + ",1,1,1");
+    assertEquals(
+        List.of(0, 1, 1),
+        Stream.of("accepted", "expired", "erased").map(name -> reply.get(name).asInt()).toList());
+    Gridfold.await(
+        "the log",
+        () -> Files.readString(cluster.log(0)).contains("erasure case of dataset brief"));
+    assertFalse(Files.readString(cluster.log(0)).contains("a-driver"));
   }
 
   @Test
