@@ -135,7 +135,7 @@ Bad readings stay in the answers until the drop, which is up to 25 minutes if bu
 
 ## What was measured
 
-**Requirement 4 has not been shown at 1 x.** `experiments/erasing/hours.sh` is the run for it. All of these are from three nodes on a machine that was busy with other work, so they say nothing of latency.
+These runs are from three nodes on a machine that was busy with other work, so they say nothing of latency. [The next entry](erasing-at-full-load.md) has the runs at 1 x.
 
 | run | result |
 | --- | --- |
@@ -147,5 +147,3 @@ Bad readings stay in the answers until the drop, which is up to 25 minutes if bu
 | `gridfold chaos --erasures`, twice for four minutes | 13 erasures, and none of 2,497 checks of them failed. Neither run passed as a whole: each had queries refused, 17 and 1, and the first missed two more deadlines |
 
 Of the 12 planted bugs, the first tests missed three. Each needs a state that a quiet test passes through too fast: a buffer's file that another dataset keeps, a correction that is only in a tile, and a gateway that answers at the very cut of a lifting.
-
-It is open whether slabs need sparing at all. One car is in one or two of a dozen live tiles. If 1 x is held with `Eraser.PATIENT_CHECKPOINTS` at 0, that rule can go, and every erasure takes minutes.
