@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * the main loop; one task at a time writes the store.
  */
 public final class Follower {
-  /** A tail that fills more slowly than this is folded as it is. */
-  private static final long FOLD_NANOS = 180 * Tuning.MILLIS;
-
   private static final long CURRENT_NANOS = 100 * Tuning.MILLIS;
   private static final long NONE = Long.MAX_VALUE;
   private static final int LEAST_BYTES_A_ROW = 18;
@@ -79,6 +76,7 @@ public final class Follower {
   private final Host host;
   public final Versions versions = new Versions();
   private final MergeLag mergeLag;
+  private final FoldTurns foldTurns;
 
   /** As they were when it began. It ends with the next loss that is accepted for its tile. */
   private final Gaps gaps;
@@ -108,7 +106,6 @@ public final class Follower {
   private long durableCut;
   private long cleanThrough;
   private long dirtySinceNanos;
-  private long foldAskedAtNanos;
 
   /** Takes a store that durably holds exactly the tile's rows at {@code baseCut}. */
   public Follower(
@@ -129,7 +126,7 @@ public final class Follower {
     joinedAtMillis = buffered.isEmpty() ? 0 : buffered.getLast().atMillis();
     gaps = context.map().gaps();
     drop = new NextDrop(context, tile, baseCut);
-    foldAskedAtNanos = context.nowNanos();
+    foldTurns = new FoldTurns(tile, context.nowNanos());
     dirtySinceNanos = context.nowNanos();
     lastTouch = baseCut;
     durableCut = baseCut;
@@ -401,8 +398,7 @@ public final class Follower {
 
   private void checkTail(long now) {
     mergeLag.settle(store.size().unfoldedRows(), now);
-    if (mergeLag.nanos(now) > FOLD_NANOS && now - foldAskedAtNanos > FOLD_NANOS) {
-      foldAskedAtNanos = now;
+    if (foldTurns.take(mergeLag.nanos(now), now)) {
       store.foldTail();
     }
   }
