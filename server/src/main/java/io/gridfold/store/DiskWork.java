@@ -25,13 +25,13 @@ final class DiskWork {
   private record Scrubbing(Scrub scrub, long bytes, CompletableFuture<Void> ended) {}
 
   final Job job;
+  final SlabUpkeep slabs;
   final DueHours hours;
 
   private final NodeStores node;
   private final Contents contents;
   private final Sealer sealer;
   private final Regrouping regrouping;
-  private final SlabUpkeep slabs;
   private final Folder folder;
   private final Consumer<DamagedFileException> onDamage;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();

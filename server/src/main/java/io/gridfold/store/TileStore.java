@@ -99,6 +99,9 @@ public interface TileStore {
   /** Says that no later call asks for readings outside this box, so their room may be reclaimed. */
   void retain(Box box);
 
+  /** Says for how long readings are kept, or 0 for ever. That only spares it work. */
+  void setRetention(long millis);
+
   /**
    * From now on it regroups an old hour only once it has announced it here, from any thread, and
    * been told to {@link DueHour#proceed}.

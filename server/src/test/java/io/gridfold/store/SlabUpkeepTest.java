@@ -2,8 +2,10 @@ package io.gridfold.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.hot.TileSlab;
+import io.gridfold.hot.stored.SlabFile;
 import io.gridfold.reading.Box;
 import io.gridfold.store.LiveFeed.Habit;
 import java.util.List;
@@ -41,5 +43,37 @@ class SlabUpkeepTest {
     }
     assertEquals(3, rig.counters.get("gridfold_slab_joins_total") - joins);
     BruteForce.verify(rig.store.current(), rig.held, kept, rig.random);
+  }
+
+  @Test
+  void aSlabThatWillSoonExpireStaysInPartsAndLosesThoseThatHave() {
+    rig.store.setRetention(60_000);
+    var feed = new LiveFeed(Habit.NONE, 800, rig.random);
+    for (int i = 0; i < 400; i++) {
+      rig.add(feed.next(50));
+      rig.store.foldTail();
+      rig.settle();
+      if (i % 2 == 0) {
+        rig.checkpoint();
+      }
+    }
+    rig.checkpoint();
+    TileSlab.At first = slabs().getFirst();
+    List<SlabFile> parts = first.slab().stored.files();
+    assertTrue(first.finished() && parts.size() > 8, parts.size() + " parts");
+
+    for (int expired = 1; expired < parts.size(); expired++) {
+      Box kept = Box.ALL.during(parts.get(expired).bounds().fromMillis(), Box.FOREVER);
+      rig.store.retain(kept);
+      rig.settle();
+      List<SlabFile> left = first.slab().stored.files();
+      List<SlabFile> needed = parts.subList(expired, parts.size());
+      assertEquals(needed, left.subList(left.size() - needed.size(), left.size()));
+      assertTrue(left.size() - needed.size() <= 1 + parts.size() / 4, left.size() + " files");
+      BruteForce.verify(rig.store.current(), rig.held, kept, rig.random);
+    }
+    rig.restart();
+    Box last = Box.ALL.during(parts.getLast().bounds().fromMillis(), Box.FOREVER);
+    BruteForce.verify(rig.store.current(), rig.held, last, rig.random);
   }
 }

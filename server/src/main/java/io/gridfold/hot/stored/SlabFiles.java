@@ -56,11 +56,23 @@ final class SlabFiles {
     return more;
   }
 
+  /** So many of these files, with no way to any later one. */
+  SlabFiles first(int count) {
+    return new SlabFiles(list.subList(0, count), trimmedRows, new Next());
+  }
+
+  /** With one file in place of the first ones, which it was joined from. */
   SlabFiles replacedBy(SlabFile joined) {
-    if (joined.outline.endBin() != endBin() || joined.outline.sensors().hashAfter() != idsHash()) {
+    int endBin = joined.outline.endBin();
+    SlabFiles gone =
+        first((int) list.stream().takeWhile(file -> file.outline.endBin() <= endBin).count());
+    if (endBin != gone.endBin() || joined.outline.sensors().hashAfter() != gone.idsHash()) {
       throw new IllegalArgumentException(joined.source.name() + " was not joined from these files");
     }
-    return new SlabFiles(List.of(joined), rowsEver() - joined.rows(), next);
+    return new SlabFiles(
+        Stream.concat(Stream.of(joined), list.stream().skip(gone.list.size())).toList(),
+        gone.rowsEver() - joined.rows(),
+        next);
   }
 
   /** These files, and the later parts that begin before a bin. */

@@ -155,7 +155,7 @@ public final class StoredSlab {
     Objects.requireNonNull(unsavedSensors).drop(0, files.endBin());
   }
 
-  /** Takes the file that was {@link SlabVersion#joined} from all its others. */
+  /** Takes the file that was {@link SlabVersion#joined} from its first ones. */
   public synchronized void replaceFiles(SlabFile joined) {
     files = files.replacedBy(joined);
     version = version.refreshed();

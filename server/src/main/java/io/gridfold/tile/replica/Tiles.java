@@ -331,6 +331,7 @@ public final class Tiles {
       drop(replica);
       return;
     }
+    store.setRetention(context.map().datasetOf(replica.tile).retentionMillis());
     store.retain(replica.kept);
     rank(replica);
     if (loadsEarly) {
@@ -486,6 +487,7 @@ public final class Tiles {
       return;
     }
     long stalledAt = follower.stalledAt();
+    follower.store.setRetention(context.map().datasetOf(tile).retentionMillis());
     if (moved) {
       rank(replica);
     }
