@@ -226,6 +226,11 @@ public final class Peers {
     return node.equals(self) ? 0 : times.meanNanos(node);
   }
 
+  /** The quickest of its recent replies, which tells its distance and not its load. */
+  public long distanceNanos(NodeId node) {
+    return node.equals(self) ? 0 : times.leastNanos(node);
+  }
+
   /** Probes a node that is passed over for its times, once they are old, so that it can recover. */
   public void timeAgain(NodeId node) {
     if (times.wasTimedBefore(node, loop.nanoTime() - PROBE_AGAIN_NANOS)) {

@@ -13,21 +13,35 @@ final class ReplyTimes {
   /** One long pause must not count for long after it. */
   private static final long MOST_NANOS = Tuning.SECONDS;
 
-  private static final Timed NEVER = new Timed(0, 0, 0);
+  /** The least time stands for so long, unless a lesser one comes. */
+  private static final long LEAST_STANDS_NANOS = 10 * Tuning.SECONDS;
 
-  private record Timed(long meanNanos, long deviationNanos, long atNanos) {}
+  private static final Timed NEVER = new Timed(0, 0, 0, 0, 0);
+
+  private record Timed(
+      long meanNanos, long deviationNanos, long atNanos, long leastNanos, long leastAtNanos) {}
 
   private final Map<NodeId, Timed> peers = new HashMap<>();
 
   void onReply(NodeId peer, long tookNanos, long nowNanos) {
     Timed last = peers.getOrDefault(peer, NEVER);
     long errorNanos = Math.min(tookNanos, MOST_NANOS) - last.meanNanos;
+    boolean isLeast =
+        last.equals(NEVER)
+            || tookNanos <= last.leastNanos
+            || nowNanos - last.leastAtNanos > LEAST_STANDS_NANOS;
     peers.put(
         peer,
         new Timed(
             last.meanNanos + errorNanos / 8,
             last.deviationNanos + (Math.abs(errorNanos) - last.deviationNanos) / 4,
-            nowNanos));
+            nowNanos,
+            isLeast ? tookNanos : last.leastNanos,
+            isLeast ? nowNanos : last.leastAtNanos));
+  }
+
+  long leastNanos(NodeId peer) {
+    return peers.getOrDefault(peer, NEVER).leastNanos;
   }
 
   long meanNanos(NodeId peer) {
