@@ -61,6 +61,7 @@ class SlabUpkeepTest {
     TileSlab.At first = slabs().getFirst();
     List<SlabFile> parts = first.slab().stored.files();
     assertTrue(first.finished() && parts.size() > 8, parts.size() + " parts");
+    long span = first.rows().untilMillis() - first.rows().fromMillis();
 
     for (int expired = 1; expired < parts.size(); expired++) {
       Box kept = Box.ALL.during(parts.get(expired).bounds().fromMillis(), Box.FOREVER);
@@ -69,7 +70,8 @@ class SlabUpkeepTest {
       List<SlabFile> left = first.slab().stored.files();
       List<SlabFile> needed = parts.subList(expired, parts.size());
       assertEquals(needed, left.subList(left.size() - needed.size(), left.size()));
-      assertTrue(left.size() - needed.size() <= 1 + parts.size() / 4, left.size() + " files");
+      long pastMillis = kept.fromMillis() - left.getFirst().bounds().fromMillis();
+      assertTrue(pastMillis < span / 7, pastMillis + " ms of " + span + " have expired");
       BruteForce.verify(rig.store.current(), rig.held, kept, rig.random);
     }
     rig.restart();
