@@ -200,7 +200,8 @@ public final class SlabVersion {
   /** The same in place of so many of its first files. */
   public SlabFile.Draft joined(int count, long fromMillis) {
     SlabFiles saved = stored.saved().first(count);
-    var all = new SlabVersion(stored, saved, saved.endBin(), saved.rowsEver(), place, SensorIds.NONE);
+    var all =
+        new SlabVersion(stored, saved, saved.endBin(), saved.rowsEver(), place, SensorIds.NONE);
     int first = Math.min(all.binAt(fromMillis), all.endBin - 1);
     return out -> SlabDraft.write(all, first, new SameCodes(saved.endCode(), saved.idsHash()), out);
   }
