@@ -24,7 +24,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "No node can serve. Start the ledger's members, or see Recovery in docs/operations.md."
+          summary: "No node can serve. Start the ledger's members, or see docs/recovery.md."
       - alert: GridfoldRequestsFail
         expr: >-
           sum by (job) (rate(gridfold_http_unavailable_total[5m]))

@@ -2,7 +2,7 @@ package io.gridfold.chaos.history;
 
 import java.util.Locale;
 
-/** The named checks. docs/guarantees.md says which promise each one stands for. */
+/** The named checks. docs/contributing/chaos.md says which promise each one stands for. */
 public enum Promise {
   SAVED_DATA_IS_NEVER_LOST,
   ACKNOWLEDGED_WRITES_ARE_SEEN,

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Ingests as docs/loading.md says, from one broker with TLS and SASL. */
+/** Ingests as docs/kafka.md says, from one broker with TLS and SASL. */
 class KafkaTlsIT {
   @TempDir static Path dir;
   private static KafkaBroker broker;
