@@ -1,30 +1,30 @@
 package io.gridfold.input.text;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Text built as bytes, with no string for each number. Reserve room first. One thread uses it. */
 public final class AsciiBuffer {
-  /** The two digits of each number below 100. */
-  private static final byte[] PAIRS = new byte[200];
+  /** Digits are written a word at a time, which may reach past the room that was reserved. */
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  static {
-    for (int number = 0; number < 100; number++) {
-      PAIRS[2 * number] = (byte) ('0' + number / 10);
-      PAIRS[2 * number + 1] = (byte) ('0' + number % 10);
-    }
-  }
+  private static final int WORD_LIMIT = 100_000_000;
+  private static final long ZEROS = 0x3030_3030_3030_3030L;
 
   private byte[] bytes;
   private int size;
 
   public AsciiBuffer(int capacity) {
-    bytes = new byte[capacity];
+    bytes = new byte[capacity + Long.BYTES];
   }
 
   public void reserve(int room) {
-    if (size + room > bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * size + room);
+    if (size + room + Long.BYTES > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * size + room + Long.BYTES);
     }
   }
 
@@ -41,19 +41,32 @@ public final class AsciiBuffer {
 
   /** A number that is not negative, padded with zeros. */
   AsciiBuffer digits(long number, int width) {
-    long rest = number;
-    for (int at = size + width - 2; at >= size; at -= 2) {
-      long hundreds = rest / 100;
-      int pair = 2 * (int) (rest - 100 * hundreds);
-      bytes[at] = PAIRS[pair];
-      bytes[at + 1] = PAIRS[pair + 1];
-      rest = hundreds;
+    if (width > Long.BYTES) {
+      return digits(number / WORD_LIMIT, width - Long.BYTES).digits(number % WORD_LIMIT, Long.BYTES);
     }
-    if (width % 2 == 1) {
-      bytes[size] = (byte) ('0' + rest % 10);
-    }
+    WORDS.set(bytes, size, eightDigits(number) >>> (Long.SIZE - Byte.SIZE * width));
     size += width;
     return this;
+  }
+
+  /** Three numbers below 100 with a mark between them, as in 08:30:05. */
+  AsciiBuffer pairs(int first, int second, int third, char mark) {
+    long marks = (mark - '0') * (1L << 16 | 1L << 40);
+    WORDS.set(bytes, size, eightDigits(1_000_000L * first + 1_000L * second + third) + marks);
+    size += Long.BYTES;
+    return this;
+  }
+
+  /**
+   * The first is in the lowest byte. Each step divides all the parts of the last at once, by
+   * multiplying: 10,486 is 2^20 / 100, and 103 is 2^10 / 10.
+   */
+  private static long eightDigits(long number) {
+    long fours = number / 10_000 | number % 10_000 << 32;
+    long hundreds = fours * 10_486 >>> 20 & 0x7F_0000_007FL;
+    long twos = hundreds | (fours - 100 * hundreds) << 16;
+    long tens = twos * 103 >>> 10 & 0xF_000F_000F_000FL;
+    return tens | (twos - 10 * tens) << 8 | ZEROS;
   }
 
   void dropTrailing(char c) {

@@ -92,14 +92,14 @@ public final class Times {
   public static void write(AsciiBuffer out, long millis) {
     LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(millis, DAY_MILLIS));
     if (date.getYear() >= 0 && date.getYear() <= 9999) {
-      out.digits(date.getYear(), 4).put('-').digits(date.getMonthValue(), 2);
-      out.put('-').digits(date.getDayOfMonth(), 2);
+      out.digits(date.getYear() / 100, 2);
+      out.pairs(date.getYear() % 100, date.getMonthValue(), date.getDayOfMonth(), '-');
     } else {
       date.toString().chars().forEach(c -> out.put((char) c));
     }
-    long ofDay = Math.floorMod(millis, DAY_MILLIS);
-    out.put('T').digits(ofDay / 3_600_000, 2).put(':').digits(ofDay / 60_000 % 60, 2);
-    out.put(':').digits(ofDay / 1000 % 60, 2).put('.').digits(ofDay % 1000, 3).put('Z');
+    int ofDay = (int) Math.floorMod(millis, DAY_MILLIS);
+    out.put('T').pairs(ofDay / 3_600_000, ofDay / 60_000 % 60, ofDay / 1000 % 60, ':');
+    out.put('.').digits(ofDay % 1000, 3).put('Z');
   }
 
   /**
