@@ -8,6 +8,7 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.writer.ColumnBatch;
+import dev.hardwood.writer.ColumnEncoding;
 import dev.hardwood.writer.Compression;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
@@ -60,9 +61,13 @@ public final class ParquetOutput implements AutoCloseable {
         Math.min(
             WriterConfig.DEFAULT_ROW_GROUP_BUFFER_TARGET_BYTES,
             Runtime.getRuntime().maxMemory() / 8);
+    // Times and places seldom repeat. Trying a dictionary for them took a sixth of the CPU.
     var config =
         WriterConfig.builder()
-            .compression(Compression.zstd())
+            .compression(Compression.zstd().level(1))
+            .columnEncoding("time", ColumnEncoding.PLAIN)
+            .columnEncoding("lat", ColumnEncoding.PLAIN)
+            .columnEncoding("lon", ColumnEncoding.PLAIN)
             .rowGroupBufferTargetBytes(groupBytes)
             .build();
     file = ParquetFileWriter.create(new StreamFile(out), schema(tags), config);
