@@ -23,14 +23,14 @@ study() {
     -cp "$WORK/classes:$root/cli/target/lib/*:${DUCKDB_JAR:-}" io.gridfold.bench.workload.Study "$@"
 }
 
-# start SYSTEM DATA: one node of CHECKOUT's build.
+# start SYSTEM DATA OPTION...: one node of CHECKOUT's build.
 start() {
   local dir=$WORK/$1-$2 sizes=(--set bin-rows=131072) founded=
   # The district has a 28th of a full tile's rows, and so gets segments of a 32nd, in one tile.
   [[ $2 != day ]] || sizes=(--set bin-rows=4096 --set segment-rows=131072 --set tile-rows-per-second=100000000)
   [[ ! -d $dir ]] || founded=1
   taskset -c "$CORES" "$CHECKOUT/bin/gridfold" node --name n0 --dir "$dir" --founders "n0=127.0.0.1:$((PORT + 1))" \
-    --port "$PORT" --peer-port $((PORT + 1)) --memory 8g "${sizes[@]}" >>"$dir.log" 2>&1 &
+    --port "$PORT" --peer-port $((PORT + 1)) --memory 8g "${sizes[@]}" "${@:3}" >>"$dir.log" 2>&1 &
   echo $! >"$WORK/pid-$PORT"
   for _ in {1..240}; do
     [[ $founded ]] || { curl -fs -X POST "http://127.0.0.1:$PORT/v1/bootstrap?replace=any" >/dev/null && founded=1; }
