@@ -35,3 +35,14 @@ Wall times were from 8 to 37 s for CSV and from 12 to 67 for Parquet, and follow
 | the node prints several pages at once | its 3.3 s, which are now the floor of a CSV export |
 | `import` and a Parquet export move rows in the backup's binary form | printing and parsing them once more: 8 s of an import's CPU, and 7 of an export's |
 | `import` parses a file's parts, or a Parquet file's groups, on several threads | its floor of 5.4 s, or 20. Line numbers in errors, and the rules that look at earlier rows, must then be kept |
+
+## A second look
+
+| change | gain by itself |
+| --- | --- |
+| print eight digits in one word, and a date or a time of day as one number | a row takes 135 ns for 151. We had expected half: digits were 40% of the samples, but probably hid the wait for the page's fresh memory |
+| no dictionary for a Parquet file's times and places | the command's CPU for 12 million rows went from 17.8 s to 14.5, and the file from 234 MB to 210 |
+| zstd at level 1 | 12.8 s, and 226 MB |
+
+An import of CSV is flat. The node has 60% of its CPU: parsing 13% of that, seeking repeats and decoding 18, folding 11, sealing 11, compiling 13 and collecting 8. The command parses for 30% of its own, prints for 18 and compiles for 22.
+So a binary body would save about a sixth, and 8 s on four cores needs a cheaper row in the store as well.

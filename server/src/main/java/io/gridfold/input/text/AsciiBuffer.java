@@ -42,7 +42,8 @@ public final class AsciiBuffer {
   /** A number that is not negative, padded with zeros. */
   AsciiBuffer digits(long number, int width) {
     if (width > Long.BYTES) {
-      return digits(number / WORD_LIMIT, width - Long.BYTES).digits(number % WORD_LIMIT, Long.BYTES);
+      return digits(number / WORD_LIMIT, width - Long.BYTES)
+          .digits(number % WORD_LIMIT, Long.BYTES);
     }
     WORDS.set(bytes, size, eightDigits(number) >>> (Long.SIZE - Byte.SIZE * width));
     size += width;
