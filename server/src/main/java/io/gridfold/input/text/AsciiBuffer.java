@@ -63,10 +63,10 @@ public final class AsciiBuffer {
    * multiplying: 10,486 is 2^20 / 100, and 103 is 2^10 / 10.
    */
   private static long eightDigits(long number) {
-    long fours = number / 10_000 | number % 10_000 << 32;
-    long hundreds = fours * 10_486 >>> 20 & 0x7F_0000_007FL;
+    long fours = number / 10_000 | (number % 10_000) << 32;
+    long hundreds = (fours * 10_486) >>> 20 & 0x7F_0000_007FL;
     long twos = hundreds | (fours - 100 * hundreds) << 16;
-    long tens = twos * 103 >>> 10 & 0xF_000F_000F_000FL;
+    long tens = (twos * 103) >>> 10 & 0xF_000F_000F_000FL;
     return tens | (twos - 10 * tens) << 8 | ZEROS;
   }
 
