@@ -5,6 +5,7 @@ import io.gridfold.hot.memory.Memory;
 import io.gridfold.hot.memory.Space;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.stream.LongStream;
 
 /**
  * Which of its cell's leaves each of a bin's rows lies in. That turns a time into a rank in each
@@ -15,6 +16,10 @@ public final class BinLeaves {
   private static final int STRIP_BYTES = Long.BYTES * Slab.CELL_BITS;
   private static final VarHandle EIGHT =
       MethodHandles.byteArrayViewVarHandle(long[].class, Memory.ORDER);
+
+  /** For each byte, a word with each of its bits in a byte of its own. */
+  private static final long[] SPREAD =
+      LongStream.range(0, 256).map(bits -> Long.expand(bits, 0x0101_0101_0101_0101L)).toArray();
 
   /** A bit for each row of a marked leaf, from the first strip of the last range that was read. */
   public long[] marks = new long[64];
@@ -57,6 +62,31 @@ public final class BinLeaves {
       leaf |= (int) ((Memory.getLong(at) >>> row) & 1) << plane;
     }
     return leaf;
+  }
+
+  /** Shifts a number for each of some rows up, and puts the row's leaf below it. */
+  static void append(long strips, int first, int count, long[] numbers, int at) {
+    int row = first;
+    int end = first + count;
+    for (int to = at - first; row < end; ) {
+      if (row % Byte.SIZE != 0 || end - row < Byte.SIZE) {
+        numbers[to + row] = numbers[to + row] << Slab.CELL_BITS | leafOf(strips, row);
+        row++;
+        continue;
+      }
+      long strip = strips + (long) STRIP_BYTES * (row >> 6);
+      long eight = 0;
+      for (int plane = 0; plane < Slab.CELL_BITS; plane++) {
+        eight |=
+            SPREAD[(int) (Memory.getLong(strip + (long) Long.BYTES * plane) >>> row) & 0xFF]
+                << plane;
+      }
+      for (int i = 0; i < Byte.SIZE; i++) {
+        numbers[to + row + i] =
+            numbers[to + row + i] << Slab.CELL_BITS | (eight >>> (Byte.SIZE * i) & 0xFF);
+      }
+      row += Byte.SIZE;
+    }
   }
 
   public static void want(long strips, int from, int until, CacheLines lines) {

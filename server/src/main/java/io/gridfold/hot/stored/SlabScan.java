@@ -10,6 +10,8 @@ import io.gridfold.hot.slab.Bins;
 import io.gridfold.hot.slab.Bounds;
 import io.gridfold.hot.slab.Slab;
 import io.gridfold.hot.slab.Stripes;
+import io.gridfold.kernel.Kernels;
+import io.gridfold.kernel.Packed;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.SensorSet;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * memory and in every file. One thread uses it at a time.
  */
 public final class SlabScan {
+  /** A kernel may write so many numbers past its rows. */
+  private static final int SPARE_ROWS = 16;
 
   /** The batch, in arrays that the next one overwrites. */
   public final int[] lons;
@@ -46,9 +50,11 @@ public final class SlabScan {
   private final Bounds.Masks masks = new Bounds.Masks();
   private final int[] ends = new int[CELL_LEAVES];
 
-  /** The stretch by time: each row's time, followed by its leaf. Then one column of one leaf. */
+  /** The stretch by time: each row's time, followed by its leaf. */
   private final long[] numbers;
 
+  private int[] unpacked = {};
+  private final boolean isAllInTime;
   private final int binsAtOnce;
   private int size;
   private boolean withSensors = true;
@@ -59,6 +65,9 @@ public final class SlabScan {
 
   /** The leaves of the cell in hand that are to be read, as a mask. */
   private long leaves;
+
+  /** Those whose rows are all wanted. */
+  private long inside;
 
   /**
    * The cells that the box meets, as {@link Bounds#find} lists them, or -1 before they are known.
@@ -91,6 +100,8 @@ public final class SlabScan {
     this.onDamage = onDamage;
     firstBin = version.binAt(box.fromMillis());
     endBin = version.binFrom(box.untilMillis());
+    isAllInTime =
+        box.fromMillis() <= version.millis(firstBin) && version.millis(endBin) <= box.untilMillis();
     bin = firstBin;
     if (!box.overlaps(version.bounds()) || version.rows() == 0) {
       cells = 0;
@@ -190,6 +201,7 @@ public final class SlabScan {
         .leafBounds
         .compare(number, box.extent(), Bounds.CROSSES_BOTH, masks);
     leaves = masks.met;
+    inside = isAllInTime && chosen == null ? ~(masks.lon | masks.lat) : 0;
     for (long rest = leaves; rest != 0 && chosen != null; rest &= rest - 1) {
       int leaf = CELL_LEAVES * number + Long.numberOfTrailingZeros(rest);
       leaves ^= holds(access, chosen, leaf) ? 0 : Long.lowestOneBit(rest);
@@ -287,7 +299,12 @@ public final class SlabScan {
           }
           readLeaf(slab, number, i, rank, ranks[i]);
 
-          keepInBox(from, ends[i]);
+          if ((inside >>> i & 1) != 0) {
+            System.arraycopy(times, from, times, size, ends[i] - from);
+            size += ends[i] - from;
+          } else {
+            keepInBox(from, ends[i]);
+          }
         } catch (DamagedFileException damage) {
           onDamage.accept(damage);
         }
@@ -299,20 +316,46 @@ public final class SlabScan {
   private void readLeaf(Slab slab, int number, int leaf, int from, int until) {
     long[] columns = slab.stripes.directory(number);
     int at = size;
-    Stripes.read(slab.space, columns, leaf, Stripes.LONS, from, until, numbers, 0);
-    Stripes.read(slab.space, columns, leaf, Stripes.NUMBERS, from, until, values, at);
-    for (int i = 0; i < until - from; i++) {
-      lons[at + i] = (int) numbers[i];
-      values[at + i] = slab.code.decode(values[at + i]);
+    int count = until - from;
+    int skipped = from % Packed.ALIGNED_ROWS;
+    System.arraycopy(
+        unpack(slab, columns, leaf, Stripes.LONS, from, until), skipped, lons, at, count);
+    if (slab.code.width() < Integer.SIZE) {
+      int[] some = unpack(slab, columns, leaf, Stripes.NUMBERS, from, until);
+      for (int i = 0; i < count; i++) {
+        values[at + i] = slab.code.decode(some[skipped + i]);
+      }
+    } else {
+      Stripes.read(slab.space, columns, leaf, Stripes.NUMBERS, from, until, values, at);
+      for (int i = 0; i < count; i++) {
+        values[at + i] = slab.code.decode(values[at + i]);
+      }
     }
-    Stripes.read(slab.space, columns, leaf, Stripes.LATS, from, until, numbers, 0);
-    for (int i = 0; i < until - from; i++) {
-      lats[at + i] = (int) numbers[i];
+    System.arraycopy(
+        unpack(slab, columns, leaf, Stripes.LATS, from, until), skipped, lats, at, count);
+    if (Stripes.count(columns) > Stripes.TAGS) {
+      int[] some = unpack(slab, columns, leaf, Stripes.TAGS, from, until);
+      for (int i = 0; i < count; i++) {
+        tags[at + i] = (char) some[skipped + i];
+      }
+    } else {
+      Arrays.fill(tags, at, at + count, (char) 0);
     }
-    Stripes.read(slab.space, columns, leaf, Stripes.TAGS, from, until, numbers, 0);
-    for (int i = 0; i < until - from; i++) {
-      tags[at + i] = (char) numbers[i];
+  }
+
+  /** A column of up to 32 bits, from the multiple of eight at or before a rank. */
+  private int[] unpack(Slab slab, long[] columns, int leaf, int column, int from, int until) {
+    int first = from & -Packed.ALIGNED_ROWS;
+    if (unpacked.length < until - first + SPARE_ROWS) {
+      unpacked = new int[2 * (until - first) + SPARE_ROWS];
     }
+    Kernels.packed()
+        .unpack(
+            slab.space.rows(Stripes.column(columns, leaf, column), first, until),
+            until - first,
+            Stripes.origin(columns, leaf, column),
+            unpacked);
+    return unpacked;
   }
 
   /** The leaf's other columns follow the batch's rows, and its times are in this range. */
