@@ -16,6 +16,7 @@ import io.gridfold.reading.Rows;
 public final class RowDigest implements RowSink {
   private static final long GOLDEN = 0x9E3779B97F4A7C15L;
   private static final long OTHER = 0xD1342543DE82EF95L;
+  private static final long THIRD = 0xBF58476D1CE4E5B9L;
 
   private long rows;
   private long sum;
@@ -87,7 +88,9 @@ public final class RowDigest implements RowSink {
   }
 
   static long ofRest(long timeMillis, long place, long valueE6, int tag) {
-    return mix(mix(timeMillis * OTHER + tag, place), valueE6);
+    long sum = timeMillis * OTHER + tag + place * GOLDEN + valueE6 * THIRD;
+    long product = (sum ^ (sum >>> 32)) * GOLDEN;
+    return product ^ (product >>> 29);
   }
 
   private static long mix(long hash, long word) {
