@@ -73,6 +73,7 @@ public final class PeriodBuilder {
 
   private Run build(Box period, int slices) {
     splitter.begin();
+    splitter.sortRoughlyInTime();
     int until = splitter.splitAtTime(0, draft.size(), period.untilMillis());
     int from = splitter.splitAtTime(0, until, period.fromMillis());
     var slabs = new Cells(3);
