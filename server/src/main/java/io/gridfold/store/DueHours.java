@@ -17,6 +17,7 @@ final class DueHours {
   private final Folder folder;
   private final Regrouping regrouping;
   private @Nullable DueHour announced;
+  private long announcedWeight;
 
   DueHours(NodeStores node, Folder folder, Regrouping regrouping) {
     this.node = node;
@@ -27,7 +28,8 @@ final class DueHours {
   /** Takes a step, and says whether it has. */
   boolean step(OldHours old, Segments held, Box kept, Job job) {
     List<Box> due = old.due(kept).toList();
-    if (announced instanceof DueHour hour && (hour.isOver() || !due.contains(hour.times))) {
+    if (announced instanceof DueHour hour
+        && (hour.isOver() || !due.contains(hour.times) || isBeingLoaded(hour, old))) {
       withdraw();
     }
     if (announced instanceof DueHour hour) {
@@ -36,12 +38,13 @@ final class DueHours {
     }
     for (Box times : due) {
       OldHours.Period first = old.firstPart(times);
-      if (!(listener instanceof Consumer<DueHour> sharing && first.whole())) {
+      if (!(listener instanceof Consumer<DueHour> sharing)) {
         if (regrouping.beginByPlace(first, null, kept)) {
           return true;
         }
       } else if (regrouping.mayBeginByPlace(first)) {
         announced = new DueHour(times, job);
+        announcedWeight = old.weightOf(times);
         sharing.accept(announced);
         break;
       }
@@ -49,18 +52,27 @@ final class DueHours {
     return false;
   }
 
+  /**
+   * It is then announced anew, and so waits. Else each replica would rewrite another part of it.
+   */
+  private boolean isBeingLoaded(DueHour hour, OldHours old) {
+    return old.weightOf(hour.times) - announcedWeight > TakenHour.mostLateRows(node) / 4;
+  }
+
   private boolean begin(
       DueHour hour, DueHour.Leave leave, OldHours old, Segments held, Box kept, Job job) {
-    boolean alone = hour.refused || (hour.brokeOff && leave.toRewrite());
+    OldHours.Period first = old.firstPart(hour.times);
+    boolean alone = !first.whole() || hour.refused || (hour.brokeOff && leave.toRewrite());
     for (DueHour.Offer offer : alone ? List.<DueHour.Offer>of() : leave.offers()) {
-      if (TakenHour.Wanted.of(offer, held, node, folder) instanceof TakenHour.Wanted wanted
-          && regrouping.beginToTake(
-              old.part(hour.times, wanted.times()), wanted, hour, kept, job)) {
-        return true;
+      if (TakenHour.Wanted.of(offer, held, node, folder) instanceof TakenHour.Wanted wanted) {
+        OldHours.Period period = old.part(hour.times, wanted.times());
+        if (wanted.mayMatch(period.sources(), kept, node)
+            && regrouping.beginToTake(period, wanted, hour, kept, job)) {
+          return true;
+        }
       }
     }
-    OldHours.Period first = old.firstPart(hour.times);
-    if (!regrouping.mayBeginByPlace(first) || !first.whole()) {
+    if (!regrouping.mayBeginByPlace(first)) {
       withdraw();
       return true;
     }

@@ -119,9 +119,18 @@ final class OldHours {
                     || (isOld(slab) && slab.at().isAllInFiles()));
   }
 
+  /** Of a period's own sources. */
+  long weightOf(Box period) {
+    return RunSource.weight(ownSources(period));
+  }
+
+  private List<RunSource.Stored> ownSources(Box period) {
+    return sources.stream().filter(one -> belongs(one, period)).toList();
+  }
+
   /** A period that is due, or if that has too many slices, the first of equal parts. */
   Period firstPart(Box period) {
-    List<RunSource.Stored> own = sources.stream().filter(one -> belongs(one, period)).toList();
+    List<RunSource.Stored> own = ownSources(period);
     long most = (long) PeriodBuilder.MOST_SLICES * node.settings.segmentRows();
     int count = Math.ceilDiv(own.size(), (int) Math.ceilDiv(RunSource.weight(own), most));
     boolean parts =

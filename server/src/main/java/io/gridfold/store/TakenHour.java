@@ -85,13 +85,25 @@ final class TakenHour {
         });
   }
 
-  /**
-   * The files of an offer that a store lacks.
-   *
-   * @param times from their first row to their last
-   */
+  /** The files of an offer that a store lacks. */
   record Wanted(
-      DueHour.Offer offer, List<Manifest.Entry> offered, List<Manifest.Entry> files, Box times) {
+      DueHour.Offer offer,
+      List<Manifest.Entry> offered,
+      List<Manifest.Entry> files,
+      Box bounds,
+      long rows) {
+    /** From their first row to their last. */
+    Box times() {
+      return Box.ALL.during(bounds.fromMillis(), bounds.untilMillis());
+    }
+
+    /** False if their number of rows already shows that they would be refused. */
+    boolean mayMatch(List<RunSource.Stored> sources, Box kept, NodeStores node) {
+      Box box = kept.intersect(times());
+      long late = sources.stream().mapToLong(source -> source.rowsIn(box)).sum() - rows;
+      return late <= mostLateRows(node) && (late >= 0 || !kept.contains(bounds));
+    }
+
     /** Null if there are none, or if one is too large for this node to work on. */
     static @Nullable Wanted of(DueHour.Offer offer, Segments held, NodeStores node, Folder folder) {
       List<Manifest.Entry> offered = folder.decode(offer.manifest()).segments();
@@ -104,9 +116,13 @@ final class TakenHour {
         return null;
       }
       Box bounds = runs.stream().map(Run::bounds).reduce(Box::union).orElseThrow();
-      return new Wanted(
-          offer, offered, files, Box.ALL.during(bounds.fromMillis(), bounds.untilMillis()));
+      return new Wanted(offer, offered, files, bounds, runs.stream().mapToLong(Run::rows).sum());
     }
+  }
+
+  /** Each is looked for in the peer's segments, which costs more than rewriting it would. */
+  static long mostLateRows(NodeStores node) {
+    return node.settings.segmentRows() / 2;
   }
 
   State state() {
@@ -124,7 +140,7 @@ final class TakenHour {
       return node.withRoomFor(
           source.sensorCount() / SENSORS_A_ROW, job, () -> digest(undigested.remove()));
     }
-    if (late > 0 && 2 * late <= node.settings.segmentRows() && !unsearched.isEmpty()) {
+    if (late > 0 && late <= mostLateRows(node) && !unsearched.isEmpty()) {
       return node.withRoomFor(2 * late, job, () -> keepLateRows(unsearched.remove(), late));
     }
     if (own.equalsInRows(theirs)) {

@@ -190,6 +190,7 @@ class CutsAndTagsTest {
                 .filter(slab -> slab.rows().fromMillis() < 2 * HOUR)
                 .mapToLong(slab -> slab.rowsIn(Box.ALL.during(2 * HOUR, Box.FOREVER)))
                 .sum();
+    assertTrue(cutOff < first.size() / 3, cutOff + " rows are cut off");
     regroup();
     assertEveryIncrementIsWholeAndSmall(rig.store);
     long compacted = rig.counters.get("gridfold_store_built_rows_total") - builtBefore - cutOff;

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -46,7 +47,7 @@ class TakenHourTest {
   /** How a peer's rows can differ from a store's own. */
   enum Fault {
     A_ROW_LESS,
-    A_ROW_MORE,
+    ANOTHER_ROW,
     OTHER_TAGS,
     SENSORS_SWAPPED,
     VALUES_SWAPPED,
@@ -260,6 +261,33 @@ class TakenHourTest {
     assertRefusedAndThenRewritten(shipment);
   }
 
+  @Example
+  void anOfferWithTooManyRowsIsNotEvenFetched() {
+    Shipment shipment =
+        feed(1, rows -> Stream.concat(rows.stream(), Stream.of(row(HOUR + 500))).toList());
+    taker.due.proceed(List.of(shipment), false);
+    taker.rig.settle();
+    assertTrue(shipment.steps.isEmpty());
+    assertEquals(0, taker.count(REWRITTEN));
+    taker.due.proceed(List.of(shipment), true);
+    taker.rig.settle();
+    assertTrue(taker.count(REWRITTEN) > 0);
+    taker.verify();
+  }
+
+  @Example
+  void anHourThatIsStillBeingLoadedIsAnnouncedAnew() {
+    feed(1);
+    DueHour first = taker.due;
+    taker.add(Stream.generate(() -> row(HOUR + random.nextInt(HOUR))).limit(300).toList());
+    taker.rig.checkpoint();
+    first.proceed(List.of(), true);
+    taker.rig.settle();
+    assertTrue(first.isOver());
+    assertFalse(taker.due.isOver());
+    assertEquals(0, taker.count(REWRITTEN));
+  }
+
   /** The swaps keep the count and every total. */
   private List<Row> spoil(List<Row> rows, Fault fault) {
     var spoilt = new ArrayList<>(rows);
@@ -276,7 +304,7 @@ class TakenHourTest {
     spoilt.addAll(
         switch (fault) {
           case A_ROW_LESS -> List.of(second);
-          case A_ROW_MORE -> List.of(first, second, row(a.time()));
+          case ANOTHER_ROW -> List.of(second, row(a.time()));
           case OTHER_TAGS -> List.of(new Row(a, first.tag ^ 1), second);
           case SENSORS_SWAPPED ->
               List.of(

@@ -28,9 +28,9 @@ import java.util.stream.IntStream;
 
 /**
  * Has each old hour rewritten by one of its replicas. A replica whose hour is due asks the others
- * for its segments. If none has them, the first in the hour's <b>order</b> rewrites it at once. The
- * second waits until the first has been idle for a quarter of an hour, and the third twice as long.
- * The store proves what it takes, so nothing here needs the replicas to agree. See
+ * for its segments. If none has them, the first in the hour's <b>order</b> rewrites it. The second
+ * waits until the first has been idle for a quarter of an hour, and the third twice as long. The
+ * store proves what it takes, so nothing here needs the replicas to agree. See
  * journal/shipping-old-hours.md. Owned by the main loop.
  */
 final class HourSharing {
@@ -100,10 +100,12 @@ final class HourSharing {
     private final Replica replica;
     private final Follower follower;
     private final DueHour hour;
-    private long askAtNanos = context.nowNanos();
+
+    /** If the hour is still being loaded, a checkpoint shows that by then, and it is withdrawn. */
+    private long askAtNanos = context.nowNanos() + 2 * context.tuning().checkpointNanos();
 
     /** When it fell due, or a replica before this one was last seen at work. */
-    private long sinceNanos = context.nowNanos();
+    private long sinceNanos = askAtNanos;
 
     private boolean overdue;
 
