@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.gridfold.cell.RunSource;
 import io.gridfold.env.AtomicFile;
+import io.gridfold.hot.SlabSource;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
 import io.gridfold.reading.RowsBuilder;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -183,14 +186,16 @@ class CutsAndTagsTest {
     rig.store = rig.stores.open("tile", rig.damage::add);
     assertEveryIncrementIsWholeAndSmall(rig.store);
     long builtBefore = rig.counters.get("gridfold_store_built_rows_total");
-    // The slab that crosses the end of the first hour leaves its later rows in plain segments.
+    // The files that cross the end of the first hour leave their later rows in plain segments.
+    var version = (Version) rig.store.current();
     long cutOff =
-        ((Version) rig.store.current())
-            .hot().slabs().stream()
-                .filter(slab -> slab.rows().fromMillis() < 2 * HOUR)
-                .mapToLong(slab -> slab.rowsIn(Box.ALL.during(2 * HOUR, Box.FOREVER)))
-                .sum();
-    assertTrue(cutOff < first.size() / 3, cutOff + " rows are cut off");
+        Stream.<RunSource>concat(
+                version.hot().slabs().stream().map(SlabSource::new),
+                version.segments().stream().map(Segment::run))
+            .filter(file -> file.rowsIn(Box.ALL.during(0, 2 * HOUR)) > 0)
+            .mapToLong(file -> file.rowsIn(Box.ALL.during(2 * HOUR, Box.FOREVER)))
+            .sum();
+    assertTrue(cutOff < first.size() / 4, cutOff + " rows are cut off");
     regroup();
     assertEveryIncrementIsWholeAndSmall(rig.store);
     long compacted = rig.counters.get("gridfold_store_built_rows_total") - builtBefore - cutOff;

@@ -20,15 +20,17 @@ final class CopyPace {
 
   private final Context context;
   private final TokenBucket bucket;
-  private final LongConsumer bytesCounter;
+  private final LongConsumer tileBytes;
+  private final LongConsumer hourBytes;
   private int passes;
 
   CopyPace(Context context) {
     this.context = context;
     calls = new BulkCalls(context.loop(), context.peers());
     bucket = new TokenBucket((double) context.tuning().copyBytesPerSecond(), 0, context.nowNanos());
-    bytesCounter =
-        context.counter("gridfold_copied_bytes_total", "Bytes of tiles asked from peers.");
+    hourBytes =
+        context.counter("gridfold_old_hours_bytes_total", "Bytes of old hours asked from peers.");
+    tileBytes = context.counter("gridfold_copied_bytes_total", "Bytes of tiles asked from peers.");
   }
 
   void onBegin() {
@@ -39,14 +41,18 @@ final class CopyPace {
     passes--;
   }
 
+  boolean isInUse() {
+    return passes > 0;
+  }
+
   /** How many steps each {@link CopyPass} may have in flight just now. */
   int stepsEach() {
     return Math.clamp(STEPS_IN_FLIGHT / passes, 1, STEPS_OF_ONE_PASS);
   }
 
   /** Runs the task when it is the turn of this many bytes, of which a share counts. */
-  void take(int bytes, double pacedShare, Runnable task) {
-    bytesCounter.accept(bytes);
+  void take(int bytes, double pacedShare, boolean ofHour, Runnable task) {
+    (ofHour ? hourBytes : tileBytes).accept(bytes);
     context.loop().schedule(bucket.borrow(bytes * pacedShare, context.nowNanos()), task);
   }
 }

@@ -41,9 +41,9 @@ final class CopyPass {
 
     void onBroken(String why);
 
-    /** Whether the files may stay in the page cache. Any thread may ask. */
-    default boolean wantsThemCached() {
-      return true;
+    /** Such files are counted apart, and leave the page cache. Any thread may ask. */
+    default boolean isOfAnOldHour() {
+      return false;
     }
   }
 
@@ -148,7 +148,7 @@ final class CopyPass {
 
   private void ask(Step step) {
     step.tries++;
-    pace.take(step.length, pacedShare, () -> call(step));
+    pace.take(step.length, pacedShare, listener.isOfAnOldHour(), () -> call(step));
   }
 
   private void call(Step step) {
@@ -198,7 +198,7 @@ final class CopyPass {
     } catch (DiskFullException _) {
       return false;
     }
-    if (last && !listener.wantsThemCached()) {
+    if (last && listener.isOfAnOldHour()) {
       context.env().disk().evict(folder + "/" + file.name(), 0, file.bytes());
     }
     return !last || closeFile();

@@ -70,9 +70,11 @@ final class HourSharing {
             }));
   }
 
-  /** A node regroups one hour at a time, so it asks only while it could begin. */
+  /** A node regroups one hour at a time, so it asks only while it could begin. Copies go first. */
   private void askNext() {
-    for (int left = stores.isRegrouping() ? 0 : waiting.size(); left > 0; left--) {
+    for (int left = stores.isRegrouping() || pace.isInUse() ? 0 : waiting.size();
+        left > 0;
+        left--) {
       Waiting next = waiting.remove();
       if (next.isWanted() && context.nowNanos() - next.askAtNanos >= 0) {
         next.ask();
@@ -244,8 +246,8 @@ final class HourSharing {
             }
 
             @Override
-            public boolean wantsThemCached() {
-              return false;
+            public boolean isOfAnOldHour() {
+              return true;
             }
 
             @Override
