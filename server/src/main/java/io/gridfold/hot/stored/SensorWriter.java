@@ -7,6 +7,7 @@ import io.gridfold.hot.slab.Slab;
 import io.gridfold.kernel.Packed;
 import io.gridfold.reading.Rows;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /** Writes a file's {@link FileSensors}. The thread that makes it uses it, once. */
@@ -112,15 +113,18 @@ final class SensorWriter {
     int first = IDS_A_STEP * step;
     int end = Math.min(hashes.length, first + IDS_A_STEP);
     byte[] text = new byte[(1 + Rows.MAX_SENSOR_BYTES) * (end - first)];
+    int[] own = new int[end - first];
+    Arrays.setAll(own, i -> numbering.inSource(numbering.firstCode() + first + i));
+    source.fetchIds(own, own.length, codes);
     int length = 0;
     for (int id = first; id < end; id++) {
       if (id % FileSensors.GROUP_IDS == 0) {
         groups.add(out.offset() + length);
       }
-      int own = source.readId(numbering.inSource(numbering.firstCode() + id), text, length + 1);
-      text[length] = (byte) own;
-      hashes[id] = SensorIndex.hash(text, length + 1, own);
-      length += 1 + own;
+      int bytes = source.readId(own[id - first], text, length + 1);
+      text[length] = (byte) bytes;
+      hashes[id] = SensorIndex.hash(text, length + 1, bytes);
+      length += 1 + bytes;
     }
     out.put(MemorySegment.ofArray(text), 0, length);
   }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * what it has found from being freed until it is closed. The thread that makes it uses it.
  */
 public final class SlabAccess implements AutoCloseable {
+  private static final int USUAL_ID_BYTES = 17;
+
   private static final Opened[] NONE_OPENED = {};
 
   /** One of the files, once it has been read. */
@@ -140,6 +142,28 @@ public final class SlabAccess implements AutoCloseable {
     for (int i = at; i < at + count; i++) {
       into[i] = ~into[i];
     }
+  }
+
+  /**
+   * Fetches the ids of some codes into the cache, where they are in memory. They lie all over their
+   * table, and in these short loops the misses overlap.
+   *
+   * @param starts room for as many numbers
+   */
+  void fetchIds(int[] codes, int count, int[] starts) {
+    int[] offsets = version.ids.offsets();
+    byte[] text = version.ids.text();
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      if (codes[i] < 0) {
+        starts[found++] = offsets[~codes[i]];
+      }
+    }
+    int seen = 0;
+    for (int i = 0; i < found; i++) {
+      seen += text[starts[i]] + text[Math.min(starts[i] + USUAL_ID_BYTES, text.length) - 1];
+    }
+    starts[0] = seen;
   }
 
   /** Copies the id of such a code, and returns its length. */
