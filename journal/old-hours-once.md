@@ -32,3 +32,5 @@ None of these was built. The gains are by arithmetic:
 | Slices take the overview's splits, and boxes follow the slabs' cells | 0.65 | uneven leaves |
 | One replica regroups, and the others copy its files | 0.35 | a protocol, and a check against the local rows |
 | The slabs stay as the slices, and only an overview is added | 0.25 | 12.5 bytes a row for 11.3, and a file that depends on others |
+
+The second [was built later](shipping-old-hours.md).

@@ -25,6 +25,7 @@ final class MemoryDisk implements Disk {
   private final TreeMap<String, File> files = new TreeMap<>();
   private final TreeMap<String, File> durable = new TreeMap<>();
   private final List<Map.Entry<String, byte[]>> mapped = new ArrayList<>();
+  final List<String> evicted = new ArrayList<>();
   long roomBytes = Long.MAX_VALUE;
   long callsUntilPowerLoss = Long.MAX_VALUE;
 
@@ -109,6 +110,11 @@ final class MemoryDisk implements Disk {
   public synchronized MemorySegment map(String path) {
     mapped.add(Map.entry(path, bytes(path)));
     return MemorySegment.ofArray(bytes(path)).asReadOnly();
+  }
+
+  @Override
+  public synchronized void evict(String path, long from, long until) {
+    evicted.add(path);
   }
 
   @Override

@@ -335,6 +335,18 @@ class TakenHourTest {
     assertRefusedAndThenRewritten(shipment);
   }
 
+  @Property(tries = 6, shrinking = ShrinkingMode.OFF)
+  void bothDropTheHoursOldAndNewFilesFromThePageCache(@ForAll long seed) {
+    feed(seed).begin().finish();
+    for (Replica replica : List.of(writer, taker)) {
+      List<String> left = replica.rig.disk.list("tile").stream().map("tile/"::concat).toList();
+      assertFalse(left.containsAll(replica.rig.disk.evicted), "no source was dropped");
+      for (Checkpoint.File file : replica.rig.store.durable().regroupedIn(FIRST).files()) {
+        assertTrue(replica.rig.disk.evicted.contains("tile/" + file.name()), file.name());
+      }
+    }
+  }
+
   @Example
   void aFetchThatBreaksOffLeavesNothingAndIsTriedAgain() {
     Shipment shipment = feed(1);

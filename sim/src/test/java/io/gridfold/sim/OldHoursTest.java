@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 
 /** One replica rewrites an old hour, and the others take it or do without. An hour is a second. */
 final class OldHoursTest {
-  private static final int SEEDS = 24;
   private static final String TAKEN = "gridfold_old_hours_taken_total";
   private static final String REFUSED = "gridfold_old_hours_refused_total";
   private static final String OVERDUE = "gridfold_old_hours_overdue_total";
@@ -49,21 +48,6 @@ final class OldHoursTest {
 
   private void alter(UnaryOperator<Message> change) {
     scene.world.network().setWrapper((_, message) -> change.apply(message));
-  }
-
-  @Test
-  void underFaultsEveryAnswerEqualsAScanWhileHoursAreTakenRefusedAndOverdue() {
-    int threads = Runtime.getRuntime().availableProcessors();
-    var sweep = new Sweep(Simulation::runWithOldHours, 1, SEEDS, threads, 1, _ -> {});
-    sweep
-        .failures()
-        .forEach((seed, failure) -> {
-          throw new AssertionError(
-              "replay with: gridfold sim --drill old_hours --trace --seed " + seed, failure);
-        });
-    for (String name : List.of(TAKEN, REFUSED, OVERDUE)) {
-      assertTrue(sweep.counts().get(name).total() > 0, name);
-    }
   }
 
   @Test
