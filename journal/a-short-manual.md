@@ -77,7 +77,7 @@ A first draft left room, which went back to the table of bad rows, the states of
 A script then looked for each of the old pages' numbers and names in the new ones. It found the Java client's methods, a few flags and one limit missing.
 It could not see clauses. Reading the old promises beside the new restored ten, such as the 30 seconds after a restart, and one limit that the README had lost.
 
-Each flag that the pages name was looked up in `--help`, and each threshold in a node's own list. The values of limits and defaults were carried over, and not measured again.
+Each flag that the pages name was looked up in `--help`. The thresholds and the main limits were compared with their constants, and the examples of backups, erasing and a deletion were run. Other values were carried over.
 
 ### One meaning for each word
 
