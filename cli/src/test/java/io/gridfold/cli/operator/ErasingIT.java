@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -41,19 +42,21 @@ class ErasingIT {
     return cluster.totals(0, dataset).get("sum").asInt();
   }
 
-  private static boolean anyHas(Path folder, String id) throws IOException {
-    try (var paths = Files.walk(folder)) {
-      for (Path path : paths.filter(Files::isRegularFile).toList()) {
-        try {
-          if (new String(Files.readAllBytes(path), ISO_8859_1).contains(id)) {
-            return true;
-          }
-        } catch (NoSuchFileException _) {
-          // It has just been replaced.
+  /** Running nodes delete files meanwhile, which would fail {@code Files.walk}. */
+  private static boolean anyHas(Path path, String id) throws IOException {
+    if (path.toFile().listFiles() instanceof File[] entries) {
+      for (File entry : entries) {
+        if (anyHas(entry.toPath(), id)) {
+          return true;
         }
       }
+      return false;
     }
-    return false;
+    try {
+      return new String(Files.readAllBytes(path), ISO_8859_1).contains(id);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   @Test
