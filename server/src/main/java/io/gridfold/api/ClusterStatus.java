@@ -1,7 +1,6 @@
 package io.gridfold.api;
 
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +23,6 @@ public record ClusterStatus(
     int tileCount,
     List<TileStatus> tiles,
     List<String> warnings) {
-  public ClusterStatus withWarning(String sentence) {
-    List<String> all = Stream.concat(warnings.stream(), Stream.of(sentence)).toList();
-    return new ClusterStatus(
-        node, fresh, cut, mergeLagMs, bufferBytes, nodes, tileCount, tiles, all);
-  }
-
   /**
    * One node.
    *

@@ -2,6 +2,7 @@ package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -80,6 +81,7 @@ final class LostStampTest {
     scene.world.network().setFilter((_, _, _) -> true);
     var added = new ArrayList<>(ForkScene.paths(node, "ledger/stamp-.*"));
     added.removeAll(older);
+    assertEquals(2, added.size());
     return added;
   }
 }

@@ -187,6 +187,9 @@ public final class Revival {
     if (!(inquiry instanceof Inquiry open)) {
       return null;
     }
+    if (open.knowMore.isEmpty() && outsiders().isEmpty()) {
+      return "the ledger's leader waits to hear what its other members and its seeds have seen";
+    }
     return !open.knowMore.isEmpty()
         ? ("node %1$s has seen more of the ledger than its members %2$s hold. If the folder of %1$s"
                 + " has been in a trial, start %1$s on an empty one. Otherwise their folders are out"
