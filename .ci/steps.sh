@@ -69,12 +69,18 @@ on_build() {
 }
 
 # Runs a module's unit tests, but not those of the modules below it, nor the classes that a file
-# lists. Further arguments go to Maven.
+# lists. Of those it runs only what the file gives as Class#method. Further arguments go to Maven.
 test_module() {
-  local module=$1 left_out=$2 classes
-  classes=$(find "$module/src/test/java" -name '*Test.java' -printf '%P\n' |
-    { grep -vwFf <(grep '^[A-Z]' "$left_out") || true; } | paste -sd,)
-  on_build --projects "$module" surefire:test "-Dtest=$classes" "${@:3}"
+  local module=$1 left_out=$2 tests
+  tests=$(find "$module/src/test/java" -name '*Test.java' -printf '%P\n' | while read -r file; do
+    class=$(basename "$file" .java)
+    if grep -qx "$class" "$left_out"; then
+      grep "^$class#" "$left_out" || true
+    else
+      echo "$file"
+    fi
+  done | paste -sd,)
+  on_build --projects "$module" surefire:test "-Dtest=$tests" "${@:3}"
 }
 
 # Starts that as a step for each of the clients' modules. Their tests have time-outs of seconds.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 
 /** The program behind {@code sim/planted-bugs/run}, which describes it. */
 final class Planter {
@@ -64,10 +65,11 @@ final class Planter {
         return true;
       }
       for (String tests : bug.tests()) {
-        if (quick && !isInQuickCheck(tests)) {
+        String methods = quick ? methodsInQuickCheck(tests) : ".*";
+        if (methods.isEmpty()) {
           continue;
         }
-        Optional<String> failure = new Trial(folder, number, quick).firstFailure(tests);
+        Optional<String> failure = new Trial(folder, number, quick).firstFailure(tests, methods);
         if (failure.isPresent()) {
           System.out.println("caught  " + bug.name() + " by " + failure.get());
           return true;
@@ -80,9 +82,17 @@ final class Planter {
     return false;
   }
 
-  private static boolean isInQuickCheck(String tests) throws IOException {
-    return tests.endsWith("IT")
-        ? Files.readString(Path.of(".ci/quick")).contains(tests)
-        : !Files.readAllLines(Path.of(".ci/slow-tests.txt")).contains(tests);
+  /** A pattern for their names, which is empty if there are none. */
+  private static String methodsInQuickCheck(String tests) throws IOException {
+    if (tests.endsWith("IT")) {
+      return Files.readString(Path.of(".ci/quick")).contains(tests) ? ".*" : "";
+    }
+    List<String> slow = Files.readAllLines(Path.of(".ci/slow-tests.txt"));
+    return slow.contains(tests)
+        ? slow.stream()
+            .filter(line -> line.startsWith(tests + "#"))
+            .map(line -> line.substring(tests.length() + 1))
+            .collect(Collectors.joining("|"))
+        : ".*";
   }
 }

@@ -26,8 +26,9 @@ record Trial(Path folder, int number, boolean quick) {
       Pattern.compile(
           "(?s)Failures \\(\\d+\\):.*?className = '[\\w.]*?(\\w+)', methodName = '(\\w+)'.*?=> [\\w.]*?(\\w+(?::[^\n]{0,100})?)[^\\w.]");
 
-  /** The first failure among the test classes that match, if there is one. */
-  Optional<String> firstFailure(String tests) throws IOException, InterruptedException {
+  /** The first failure among the test classes and methods that match, if there is one. */
+  Optional<String> firstFailure(String tests, String methods)
+      throws IOException, InterruptedException {
     String classPath = System.getProperty("java.class.path");
     var command =
         new ArrayList<>(
@@ -50,6 +51,7 @@ record Trial(Path folder, int number, boolean quick) {
                 "--fail-if-no-tests",
                 "--disable-ansi-colors",
                 "--details=summary",
+                "--include-methodname=.*#(" + methods + ")",
                 "--include-classname=.*\\.(" + tests + ")"));
     Stream.of(classPath.split(File.pathSeparator, -1))
         .filter(entry -> entry.endsWith("test-classes"))
