@@ -11,6 +11,14 @@ The first guess, the earlier second sends of the new failover, was wrong: this b
 **Fix.** A batch that has stayed at its second time-out, and does not wait for the tiles, is judged by the same rule at every sweep. This one now leaves at 2.64 s and is answered at 3.19 s.
 All 16 seeds pass, and in the other 15 no sound gateway's batch takes over 2.4 s once the lead has moved and the delay is steady.
 
-**What is left.** If the last commit took over 700 ms, the rule still lets a batch go only after 2.8 s.
+**It came back.** With no later batch to compare with, one was late after four times the last commit's time. If that took 0.6 to 0.9 s, it left when no other writer could end in time: after 2.9 s, in the seed that was traced.
+`noWriteIsRefusedUntilASlowLeaderIsReplaced` failed so in about 1% of its seeds, so about one change in ten that moved the simulation's events failed one of the 14 that it lists.
+A batch that leaves at all now does so while the next writer has twice the usual time. Where commits take over 875 ms it stays, as before, since all writers are then likely to be slow.
 
-**Cost.** A batch may be sent twice that would have been committed between 1.4 and 2.8 s. This was not measured.
+| seeds 1 to 1,600 with a refusal | before | after |
+| --- | --- | --- |
+| | 13 | 1 |
+
+**What is left.** In seed 1055 the slow leader hands over only after 7 s, and a write that waits for its cut runs out of time.
+
+**Cost.** A batch may be sent twice that would have been committed between 1.4 and 3.5 s. This was not measured.

@@ -425,6 +425,11 @@ final class Dispatcher {
       return mostNanos;
     }
     long overtakenNanos = context.nowNanos() - last.sentAtNanos + 2 * last.tookNanos;
-    return Math.min(overtakenNanos, Math.max(TIMES_USUAL * last.tookNanos, mostNanos));
+    long lateNanos = TIMES_USUAL * last.tookNanos;
+    if (lateNanos < Tuning.REQUEST_NANOS) {
+      // If it leaves at all, it does so while the next writer has twice the usual time.
+      lateNanos = Math.min(lateNanos, Tuning.REQUEST_NANOS - 2 * last.tookNanos);
+    }
+    return Math.min(overtakenNanos, Math.max(lateNanos, mostNanos));
   }
 }
