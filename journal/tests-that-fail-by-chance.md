@@ -1,0 +1,34 @@
+# Tests that fail by chance
+
+## The problem
+
+Two full runs of the checks failed on code that had passed them, each in another test. So the tests were searched for whatever else can differ between two runs of one commit. The runs below had AVX2, on a machine with a load of 40 to 190 on 32 cores.
+
+## What can differ
+
+| what | how it was checked | found |
+| --- | --- | --- |
+| the compiler | every test that counts bytes was read | One depended on it: see [vectors on the heap](vectors-on-the-heap.md). The other two count arrays of megabytes, which no compiler removes |
+| the collector | every test that reads `/proc` or waits for memory was read | `RoomComesBackTest`, below |
+| the simulation, between JVMs | below | nothing |
+| unseeded chance | a search of the tests' source | only the first port that a test tries |
+| a busy machine | the unit tests of all modules but `sim`, eight JVMs on four shared cores; the map's tests twice; some of the classes on real nodes, beside other work on seven cores | 3,129 unit tests and the map's 66 passed. `ChaosIT` did not, below |
+| files that change under a test | every `Files.walk` was read | `ErasingIT` walked the folders of running nodes, and a file that goes between the listing and its attributes fails a walk. It was not seen to fail, and now lists each folder itself |
+
+**`RoomComesBackTest`** checks in `/proc/self/maps` that the store discards the mappings of deleted files. The store refers to them weakly. So a collection at the wrong moment left one to the JDK's own thread, which is the likely cause of its one failure, and could as well remove one that the test expects.
+A wait of a second had been added for that thread. The test now keeps every mapping reachable, and waits for nothing. That is stricter, since the collector can no longer do the store's work.
+
+**The simulation** tested that a seed repeats within one JVM. That misses the order of `Set.of` and `Map.of`, which each JVM draws anew. So each world's hash of its events was compared between two JVMs.
+One had the vector kernels, one core and a young generation of 600 MB. The other had the scalar kernels, three cores, 48 MB, other identity hashes and another time zone.
+All 2,464 worlds were equal, in 776 tests of 130 classes out of 137. Only the first case of each parameterized test ran, and sweeps had few seeds.
+
+## Seeds that flip with any change
+
+A seeded test repeats on one commit, but any change that moves an event deals all seeds anew. A test of 14 seeds for a promise that fails in 1% of them then fails after one change in ten.
+That happened to `DistantMachineTest`. The cure is to run a thousand seeds and mend the cause, as for [a batch that left too late](bugs/a-batch-left-a-distant-writer-too-late.md), and not to choose other seeds.
+
+## What is left
+
+- **`ChaosIT`** takes about 62 s, and the tests give any command 120 s before they call it hung. On seven cores that it shared with much else, it was still going at 120 s. The limit was left as it is.
+- **`StoppedImportIT`,** by reading: after SIGTERM, `import` waits 200 ms for the thread that reads its pipe. If that thread has bytes in hand and gets no core for so long, they are neither sent nor counted. This was not seen.
+- Nothing ran with AVX-512.
