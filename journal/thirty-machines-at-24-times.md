@@ -1,5 +1,76 @@
 # Thirty machines at 24 times the load
 
+The goal is 9.6 million rows and 48,000 queries a second on 30 machines of four cores, with ten minutes stored, at a p99 of 100 ms through a restart and a lost machine.
+[The runs before these](where-the-time-goes.md#slower-machines-and-thirty-of-them) had collapsed. The machines are virtual EPYCs whose speed varies twofold. Their traffic goes through a tunnel that uses their own cores, in packets of up to 60,000 bytes.
+Twelve more machines of four cores made the load. **Every figure is from a single run.**
+
+RESULTS
+
+## What the network costs
+
+A row crosses it 6.7 times: as 70 bytes of CSV, and then as 34 bytes to its stream's writer, to two replicas of the stream, and to 2.7 holders of its tile. That is 265 bytes, or 68 MB out of each node in a second and 85 in.
+
+**My first guess was that those bytes were the cost,** and I had planned a denser encoding of 23 bytes. A fit over 87 samples of machines at 12, 18 and 24 x said otherwise. It is of all the time outside the JVM, and leaves 0.05 cores unexplained:
+
+| for | cores |
+| --- | --- |
+| a machine that has any traffic | 0.35 |
+| each 1,000 packets a second, in or out | **0.05** |
+| each 100 MB a second, in or out | under 0.15, and lost in the noise |
+
+A node has 15,500 packets a second at 24 x, so the tunnel takes 1.15 of its four cores. Clients' requests and replies are 6,200 of them, with their acknowledgements. The encoding was not built.
+
+## What was wrong
+
+| seen, on bd5dd829 at 24 x | cause |
+| --- | --- |
+| A node sent 3,000 to 4,000 messages a second, against 2,050 at 18 x. Acknowledgements took 240 ms, against 96 | A credit's span allowed 90 ms for the tiles and for hearing from them. When cores are short, every message waits for one, and relays add up to a beat. So writers lacked credit with idle tiles, and then asked all 30 nodes directly, 66 times a second |
+| Each of the five voters sent 5,600 | A round asked all five once it was 5 ms old, and at this load most rounds are |
+| Seven nodes had 0.25 to 0.55 cores idle and refused queries, while others had 1.3 | They held the largest city, or had slow hosts. Its tiles get 4,400 searches a second on a node, against 1,900. Yet every node wrote a thirtieth of the streams |
+
+**Slow machines were not given less.** A node counted as slow only once its tiles fell behind, and then only new tiles avoided it. A machine whose host took 0.9 cores had the same rows and streams as any.
+
+## What each change gains
+
+One run at 23 x changed a [setting](../experiments/thirty/README.md) every 30 s, with windows of 80 s so that searches kept their cost. Each line adds to the one above, unless it says otherwise.
+A p99 is the median of the load machines' periods of 10 s, and moves by a third with the hosts. The counts are steadier.
+
+| | queries: p50, p99 | acknowledgements' p50 | a node's messages; packets out | a round, ms | idle cores: mean, least |
+| --- | --- | --- | --- | --- | --- |
+| before | 32, 258 | 196 | 3,900; 7,600 | 15.3 | 0.79, 0.27 |
+| **a longer span for credit** | 33, 315 | 182 | 3,000; 6,800 | 14.9 | 0.83, 0.36 |
+| **rounds with the quickest voters, and the others after 15 ms** | 29, 194 | 151 | 2,600; 6,400 | 11.4 | 0.92, 0.38 |
+| batches every 13 ms, not 5 | 27, 200 | 156 | 2,500; 6,400 | 12.2 | 0.88, 0.27 |
+| **fewer batches for busy writers** | 25, 158 | 159 | 2,300; 6,300 | 10.7 | 1.04, 0.53 |
+| cuts every 60 ms, not 40 | 28, 155 | 191 | 2,400; 6,500 | 12.9 | 0.95, 0.34 |
+| and short scheduler slices for the loops | 30, 200 | 195 | 2,100; 6,100 | 10.4 | 1.03, 0.44 |
+| neither of those two, but each gateway's own stream | 24, 113 | 129 | 2,200; 5,900 | 9.0 | 1.10, 0.55 |
+| as before, again | 34, 183 | 182 | 3,800; 7,600 | 15.3 | 0.78, 0.35 |
+
+The three in bold were kept, without their constants. The span now has two of the usual round trips to the tiles and one gap between cuts. A round first asks the voters that ended the last one, and the others after one and a half usual rounds.
+A gateway draws three streams, and leaves one whose writer's searches wait 1.4 times as long as another's. That moves up to half of a node's outgoing bytes within seconds, and copies nothing.
+
+**A gateway's own stream** saves a crossing and two messages for each batch, and had the best line. It was not kept, because writes are to be spread by random prefix. A client that used one node would then load one stream until that was busy.
+
+## What failed
+
+- **Readers for the largest city's tiles.** With the threshold at a fifth, about 45 copies began at once, at 1 GB a second in all. That took the last idle cores, and the cluster collapsed within 30 s. A full cluster has no room to rebalance by copying.
+- **Credit as the cause of the decay.** On four cores, 24 x ran for two minutes and then sank to 2.3 million rows a second. I blamed the span, which `WriteCreditTest` shows can refuse half of a feed that the tiles could take. But the collapse above decayed just the same with the longer span.
+  Once a backlog has formed, `bench` sends it again on 184,000 connections, at 35,000 bodies a second. Its own machines are then full, its queues scramble the feed, and the nodes spend a fifth of their time parsing what they refuse. Holding a refusal for 1.5 s cannot slow so many connections.
+- **The thread that read the switches** was started among the warm-up's threads, was interrupted with them, and then spun. That spoilt one run.
+
+## A real loss of power, and a partition
+
+Five machines of two cores ran bd5dd829 with 3g, on disks that drop what was not synced. A recorder that shares no code with the server wrote 6,000 rows a second and asked for them, beside `bench` at 0.25 x.
+
+| fault | result |
+| --- | --- |
+| two of the five are cut off for 25 s, but not from the clients | they refused 868 requests, each within 3.7 s. They answered one, exactly, within the 80 ms by which the clocks leave the partition's start in doubt |
+| all five lose power, and start at once | the first answers came after 15 s and the first writes after 20. Some nodes gave 503 until 45 s, and all were ready at 53, when their warm-up's time was over. `bench` had almost nothing answered for the first 30 s |
+| the leader loses power for two minutes | the other four refused none of the recorder's requests |
+
+All 2,273,262 acknowledged rows were kept, all 15,340 answers were exact, and no cut went back. Of 2,743 writes in doubt, 21 were stored, each whole.
+
 ## Questions for separate machines, written before the runs
 
 One machine carries a sixth of this load, and has no network whose cost could be seen.
