@@ -57,7 +57,13 @@ final class WriterReplies {
   void refuse(Sender sender, boolean overloaded) {
     send(
         sender,
-        new Appended(sender.batch, sender.stream, 0, context.view().incarnation(), overloaded, usualWaitNanos()));
+        new Appended(
+            sender.batch,
+            sender.stream,
+            0,
+            context.view().incarnation(),
+            overloaded,
+            usualWaitNanos()));
   }
 
   void tell(Sender sender, CreditReply.Kind kind, boolean overloaded) {
