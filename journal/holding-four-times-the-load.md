@@ -4,9 +4,53 @@
 
 [The last runs](where-the-time-goes.md) held 4 x only in calm minutes. Joins, a retention's trims and searches that reached the files spoilt the others, and nobody knew which searches those were.
 
+## The method
+
+Three virtual machines each gave a node four cores and 16 GiB, with 16 to 22 minutes stored. They were the older EPYCs, without AVX-512, on which the main job takes about 3 of the 4 cores.
+Their speed drifts by a fifth within minutes, so two runs cannot be compared. A change was therefore switched on and off every 10 s within one run, and new code was swapped into the running nodes.
+[A patch](../experiments/time/stages.patch) timed each query's stages, and counted why bins were dropped and why a search read files. **Every figure here is from a single run.**
+
+| a query's stage, in ms, with 19 minutes stored | typical | slowest 1% | the limit |
+| --- | --- | --- | --- |
+| gathering and a fresh cut | 4.5 | 15 to 20 | 2: a round trip |
+| waiting for its tiles to apply that cut | 0 | 3 to 10 | 0 |
+| waiting for a search thread | 0 to 0.5 | 9 to 21 | 0 |
+| searching | 0.3 | 3 to 5 | 0.055 |
+| all, in the node | 7 to 9 | 42 to 47 | |
+
+One query in eight is passed on, and pays the middle three again at another node. Those were most of the slowest 1%.
+
+## What was found, and what each change gains
+
+| found | change | gain |
+| --- | --- | --- |
+| **Joins and trims** wrote each row 2.5 more times. While they ran, a node used 3.3 to 3.5 cores and read 60 to 120 MB/s, which pushed out the pages in which repeats are sought | Under a retention within the hot index's span, a slab stays in parts. Its expired parts are joined into a stub with their ids and one bin, which needs no new format | 2.7 to 3.1 cores and 25 MB/s. The median 10 s had a p99 of about 50 ms, against about 100. These are two runs on the same machines |
+| **Folding came in waves.** All twelve tiles went by the age of the same cuts, so four threads took every core for 20 ms in each 200 | Each tile folds at a moment of its own | The wait for a search thread at p99: 17 to 11.5 ms on the slowest node, and 8.5 to 8 and 4 to 3.5 on the others. Seven periods each. A later stretch showed no gain |
+| **A slow moment fed itself.** A keeper whose replies took over 80 ms, or that missed a probe by 15 ms, lost its reads to replicas that had to search files. 630 of those, at 10 to 15 ms each, made a p99 of 280 ms | Only a warm replica's least reply time counts against it, and it may be silent for 80 ms | The first cause is gone by construction. Spikes remain, from keepers that are over 80 ms behind. Not timed by itself |
+| **The pool was full of holes.** Blocks were refused with 7.3 to 8.7 GB of 9.1 in use. In the twelve refusals that were looked at, all were a bin's unsaved sensors, of 2 to 2.8 MB. Seconds then fell below the usual window, so all their queries were passed on | Those sensors are in blocks of 128 KiB | Not timed by itself |
+| **A bulk load was paced by its own unfolded rows.** Rows over five minutes old get no credit at 595,000 unfolded, and twelve tiles waited for 65,000 each | A tile folds at 32,000 | 2.7 to 3.7 million rows a second, on eight cores a node. The old build jumped to 4.0 once its rows were under five minutes old, which gave the cause away |
+| All tiles' slabs ended within a minute, so twelve joins came on end | A first slab is shortened by up to four fifths, not an eighth | Not timed. It matters now only under a longer retention |
+
+**What the parts cost.** A search in files meets each part's edge, and a slab has about 30 of them. The open slab was always so, and now the older ones are too. Parts also take 11.2 bytes a row, against 10.8.
+A longer retention still pays for one join of each row. So **4 x under a short retention is about 0.1 cores a node cheaper than under a long one,** before old hours are counted.
+
+## What failed
+
+| tried | result |
+| --- | --- |
+| Sending clients only to keepers | No gain: p99 in the node was 72, 48 and 38 ms, against 72, 49 and 50. Clients could no longer spare the slowest machine |
+| Shorter slices for the threads on a query's way (`sched_setattr`), and searches at the feed's priority | No gain in either of two trials |
+| Folding, building and marking in the kernel's idle class | The only variant that led in both trials: 33, 41 and 24 ms in the nodes, against 53, 50 and 32. Clients saw no clear difference. **Not built:** a thread needs privileges to leave that class, so a flood or a busy neighbour would starve a tile amid its fold |
+| The same at niceness 10 to 15 | About half of that in the nodes, and nothing for clients |
+| [Two cache misses in place of three](../experiments/time/quicker-numbering.patch) for ids of one length, and a hash with no loop | 70 to 60 ns a row in one pair of runs, and a loss in the next. At best 0.5% of a node |
+| 160 writes in flight for the preload, not 48 | 2.3 million rows a second, not 2.7. Refused writes came again, and their repeats were sought in files |
+| Letting the kernel count the use of parts' sensors (`MADV_NORMAL`) | One node of three had it, and no fewer faults while joins ran |
+
+My first reading of the scheduler's trial was that nothing helped and the default was best. `bench` prints a period 10 s after its end, so every label was off by one.
+
 ## Questions for separate machines, written before the runs
 
-One machine cannot give three nodes 16 GiB and 22 GB of disk each while other work goes on beside them. The smallest cluster is three servers, and eight cores of load.
+One machine cannot give three nodes 16 GiB and 23 GB of disk each while other work goes on beside them. The smallest cluster is three servers, and eight cores of load.
 
 - With 19 minutes stored under a retention, which bins are read from files, by whom, and why were they not in memory? What fills the page cache?
 - With 19 minutes of 2.5 x stored, is the load held when one of three machines dies, and when it comes back?
