@@ -71,7 +71,8 @@ class SlabUpkeepTest {
       List<SlabFile> needed = parts.subList(expired, parts.size());
       assertEquals(needed, left.subList(left.size() - needed.size(), left.size()));
       long pastMillis = kept.fromMillis() - left.getFirst().bounds().fromMillis();
-      assertTrue(pastMillis < span / 4 + span / 100, pastMillis + " ms of " + span + " have expired");
+      assertTrue(
+          pastMillis < span / 4 + span / 100, pastMillis + " ms of " + span + " have expired");
       BruteForce.verify(rig.store.current(), rig.held, kept, rig.random);
     }
     rig.restart();
