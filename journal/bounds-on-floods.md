@@ -83,6 +83,36 @@ Its cores were 90 to 95% busy throughout, so no controller could have stored mor
 
 At the limit the cores are full with rows of 1.2 µs, so a flood of rows of 1.8 µs can store two thirds of it, plus what it puts off. **90% is out of reach** until a new sensor costs about as little as a known one.
 
+Three nodes on a quiet machine, in one run with no check, stored 2.1 million rows a second of a flood of 6.5, with a p99 of 66 to 800 ms for the usual queries. Their limit was taken as 2.6 million, and not searched for.
+The backlog then came at 0.3 to 2.4 million on 5 to 11 of 12 cores, and was not gone after a minute. So there the throttle does leave cores idle, probably as it recovers from each stall.
+
+## A pool that is too small
+
+Three nodes of two cores on a busy machine had 300,000 rows a second, a pool of 50 MB, one to three minutes stored, and a free page cache. These are three runs of one design, with no check.
+
+| a ramp was level at | then offered | good a second, after the first seconds | a 429's p99, ms | level after it |
+| --- | --- | --- | --- | --- |
+| 4,200 | 8,000 | 2,900, falling to 1,450 | 46 to 153 | not in 6 s |
+| 4,170 | 10,000 | 3,290 | 240 | 2 s |
+| none | 10,000 | 2,640 | 1,470 | 3 s |
+
+**That is no collapse, but at best 79% for a target of 90,** though the ramp had less stored. In the worst runs the fronts had ended, and most rows were side rows, whose tails make searches dear.
+A pool that is full of unsaved bins asks for a checkpoint, but does not raise the share of building, so busy searches can hold that checkpoint to a sixteenth of the cores. Raising it is one line in `Checkpointer`, and has not been timed.
+
+## The storm
+
+All are single runs, with one minute stored in place of 19.
+
+| where | load | late rows stored | queries' p99, ms | a search, ms | cores |
+| --- | --- | --- | --- | --- | --- |
+| one node, busy | 1 x, and a third of its queries | 90.5 of 96 million in 150 s | 148 | 3.7 | 3.7 of 4 |
+| the same | 2.5 x, likewise | 66 of 240 million in 330 s | 111 | 1.1 | 3.5 of 4 |
+| three nodes, beside another cluster for the first half | 2.5 x | 74 of 240 million in 290 s | 34 to 97 in the second half. In the first, live requests were refused | 1.1 | 9.5 of 12 in the second half |
+
+The one node refused nothing live. The two runs at 2.5 x were checked, and had no wrong answer. **The target of 300 s at 2.5 x is missed threefold.**
+The queries turn to the very cities whose rows lie in side runs, which then take three quarters of the search time. So searches alone nearly fill the 60% that late rows may leave them, and the late rows get what a few idle cores give.
+The target needs 800,000 late rows a second, or about 3.5 cores for three copies, beside the 9.5. So it needs cheaper searches of side runs, and not only another limit. A limit of 85% changed nothing in the simulation's outage, and its real trial was spoilt by other programs.
+
 ## Refused bodies
 
 Not reading a body that will be refused saves nothing. 70 KB fit in the sockets' buffers, so they have crossed the network by then, and they must be drained before the connection can be used again. Closing it would leave the write in doubt.
