@@ -1,15 +1,26 @@
 #!/usr/bin/env bash
-# run.sh CASE LAUNCHER [BENCH OPTION...]: one case of faults under load, on 32 cores, in about two minutes.
+# run.sh LAUNCHER CASE [CASE]: faults under load, for about three minutes. Each case takes 16 cores, and two run side by side.
 set -euo pipefail
 here=$(dirname "$(readlink -f "$0")")
+launcher=$1
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
-case $1 in
-  return) load=(--scale 3 --preload 30s --phases '20s:kill,45s:start,8s:pause-1,12s:resume') ;;
-  early) load=(--scale 3 --preload 30s --back-at answers --phases '20s:kill,45s:start,8s:pause-0,12s:resume') ;;
-  power) load=(--preload 4m --phases '5s:pause-0,4s:resume,5s:pause-1,4s:resume,5s:power-off,12s:start,13s,20s') ;;
-esac
-timeout "${LIMIT:-165}" python3 "$here/threads.py" "$work/c" 4 "${STEPS:-11}" -- "$here/../../bin/gridfold" bench --launcher "$2" --dir "$work/c" \
-  --cores 0-3,4-7,8-11 --load-cores 12-27 --memory 13g --check 1 --warm-up 10s --timeline 2s "${load[@]}" "${@:3}" ||
-  tail -n 4 "$work/c.txt" | cut -c1-200
+run() {
+  local load at=$2
+  case $1 in
+    return) load=(--scale 3 --preload 20s --phases '4s:pause-0,4s:resume,20s:kill,36s:start,1s:stop-1,25s:start') ;;
+    early) load=(--scale 3 --preload 20s --back-at answers --phases '20s:kill,60s:start') ;;
+    dead) load=(--scale 2.5 --preload 1m --phases '5s,60s:kill') ;;
+    power) load=(--preload 4m --phases '4s:pause-0,3s:resume,4s:pause-1,3s:resume,4s:pause-2,3s:resume,4s:kill-0,16s:start,3s:power-off,12s:start,13s,8s') ;;
+  esac
+  python3 "$here/threads.py" "$work/$1" 4 "${STEPS:-0}" -- timeout "${LIMIT:-300}" "$here/../../bin/gridfold" bench --launcher "$launcher" \
+    --dir "$work/$1" --port $((8400 + at)) --cores "$at-$((at + 3)),$((at + 4))-$((at + 7)),$((at + 8))-$((at + 11))" \
+    --load-cores "$((at + 12))-$((at + 15))" --memory 13g --check 1 --warm-up 8s --timeline 2s "${load[@]}" >"$work/$1.out" 2>&1 ||
+    echo "exit $?" >>"$work/$1.out"
+}
+
+run "$2" 0 &
+[[ -z ${3:-} ]] || run "$3" 16
+wait
+cat "$work"/*.out

@@ -2,8 +2,8 @@
 
     threads.py FOLDER STEP_SECONDS STEPS -- bin/gridfold bench --dir FOLDER --timeline 2s ...
 
-For each phase it prints each node's queries and all acknowledgements (p99/p99.9/worst, in ms), and the good share of
-each line of the timeline that was under 100%. For the first node to restart, it prints when it logged each stage, and
+For each phase it prints each node's queries and all acknowledgements (p99/p99.9/worst in ms, and then -MISSED), and the good share of
+each line of the timeline that was between 0 and 100%. For the first node to restart, it prints when it logged each stage, and
 the tenths of a core that each kind of thread used in each step after its launch. With STEPS 0 it leaves those out.
 "sys" is the kernel's part of them all, and "peers" is the mean of the other nodes. The whole output is in FOLDER.txt.
 """
@@ -62,13 +62,13 @@ def print_clients(text: str) -> None:
     for name, line, below in re.findall(r"^(\d+[sm]\S*): (.* q/s .*)\n((?:  .*\n)+)", text, re.M):
         each = re.findall(rf"node (\d+) {tail}(?: \((\d+) missed)?", below)
         words = [name, *(f"n{node} {times}{'-' + missed if missed else ''}" for node, times, missed in sorted(each))]
-        words += re.findall(r"\d+ refused|(?:answers|ready|gone after) [\d.N]+|SPOILED", line)
+        words += re.findall(r"\d+ refused|(?:answers|ready|gone after) (?:[1-9][\d.]*|N)|SPOILED", line)
         words += [f"ack {ack}" for ack in re.findall(f"ack {tail}", line)]
-        print(re.sub(r"(\d\d)\.\d", r"\1", " ".join(words)))
+        print(re.sub(r"(\d\d)\.\d|(swers|ady|used| after|OILED)", r"\1", re.sub(r"60[\d/]{12}", "", " ".join(words))))
     seconds = re.findall(r"^ +(\d+) s: ([\d.]+) q/s, ([\d.]+) good, \S+ (\d+) missed", text, re.M)
     shares = [(at, 100 * float(good) / max(1.0, float(rate))) for at, rate, good, _ in seconds if float(rate)]
-    print("good%", *(f"{at}:{share:.0f}" for at, share in shares if share < 99.5))
-    print(*re.findall(r"^answers.*", text, re.M)[-1:])
+    print("good%", *[f"{at}:{share:.0f}" for at, share in shares if 0.5 < share < 99.5][-12:], end=" ")
+    print(*re.findall(r"^answers checked.*: (.*)", text, re.M)[-1:])
 
 
 def main() -> None:

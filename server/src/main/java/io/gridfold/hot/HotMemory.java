@@ -65,6 +65,12 @@ public final class HotMemory {
    */
   private static final int FILTERS_ONE_IN = 16;
 
+  /**
+   * A load from a cold disk mostly waits. Its room counts only once it has ended, so loads overlap
+   * only while half of the pool is free, as after a start.
+   */
+  private static final int LOADS_AT_ONCE = 3;
+
   private static final int TICKS_A_SECOND = 10;
 
   /** What the indexes count. */
@@ -94,7 +100,7 @@ public final class HotMemory {
   private long unsavedBytes;
   private int fronts;
   private long ticks;
-  private boolean loading;
+  private int loads;
   private boolean allowed = true;
 
   /** The indexes that miss bins, by rank, with the bytes of those. No rank is empty. */
@@ -298,24 +304,24 @@ public final class HotMemory {
 
   /**
    * Returns how many bytes an index may load. Unless that is none, it has the turn until {@link
-   * #endLoad}. One load runs at a time, and the highest rank goes first.
+   * #endLoad}. The highest rank goes first.
    */
   synchronized long beginLoad(HotIndex index) {
     if (!loaders().contains(index)) {
       return 0;
     }
-    loading = true;
+    loads++;
     return spareBytes();
   }
 
   synchronized void endLoad() {
-    loading = false;
+    loads--;
     wakeLoaders();
   }
 
   /** Ends a turn in which nothing fitted. The next tick offers another. */
   synchronized void passLoad() {
-    loading = false;
+    loads--;
   }
 
   private void wakeLoaders() {
@@ -324,7 +330,8 @@ public final class HotMemory {
 
   /** Those of which one may begin a load. */
   private Set<HotIndex> loaders() {
-    return loading || missing.isEmpty() || spareBytes() <= 0 || toShrink() != null
+    int mostLoads = poolBytes < usableBytes / 2 ? LOADS_AT_ONCE : 1;
+    return loads >= mostLoads || missing.isEmpty() || spareBytes() <= 0 || toShrink() != null
         ? Set.of()
         : missing.lastEntry().getValue().keySet();
   }

@@ -45,6 +45,23 @@ class HotMemoryTest {
     assertTrue(memory.needsCheckpoint());
   }
 
+  @Test
+  void loadsOverlapOnlyWhileHalfOfThePoolIsFree() {
+    var bins = new HotMemory.Missing(ReplicaRank.KEEPER, 1);
+    HotIndex first = index();
+    HotIndex second = index();
+    memory.report(first, new HotMemory.Use(0, 0, 0, 0, null, bins));
+    memory.report(second, new HotMemory.Use(0, 0, 0, 0, null, bins));
+    assertTrue(memory.beginLoad(first) > 0);
+    assertTrue(memory.beginLoad(second) > 0);
+
+    memory.report(first, new HotMemory.Use(1 << 19, 0, 0, 0, null, bins));
+    memory.endLoad();
+    assertEquals(0, memory.beginLoad(first));
+    memory.endLoad();
+    assertTrue(memory.beginLoad(first) > 0);
+  }
+
   private static HotMemory.Droppable binsUntil(long millis) {
     return new HotMemory.Droppable(new Worth(true, ReplicaRank.KEEPER), millis);
   }

@@ -224,7 +224,10 @@ public final class Checkpointer {
     double due = Math.max(memoryDue, oldestNanos / (1.5 * context.tuning().checkpointNanos()));
     // While memory holds a backlog, folding it must leave cores for the requests.
     double foldingDue = Math.min(unfoldedFill(), Math.max(0.5, memoryFill()));
-    var backlogs = new Backlogs(foldingDue, Math.clamp(due - 1, 0, 1));
+    // After a start searches crowd the cores because they read files, which only the loads will
+    // end.
+    boolean loading = context.peers().isStarting(context.self()) && stores.coldRanks() != 0;
+    var backlogs = new Backlogs(foldingDue, loading ? 1 : Math.clamp(due - 1, 0, 1));
     context.env().queryLoops().load().setBacklogs(backlogs);
     if (dirty.isEmpty() || running.size() >= AT_ONCE || !mayWrite()) {
       return;
