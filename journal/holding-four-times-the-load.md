@@ -25,6 +25,7 @@ One query in eight is passed on, and pays the middle three again at another node
 | found | change | gain |
 | --- | --- | --- |
 | **Joins and trims** wrote each row 2.5 more times. While they ran, a node used 3.3 to 3.5 cores and read 60 to 120 MB/s, which pushed out the pages in which repeats are sought | Under a retention within the hot index's span, a slab stays in parts. Its expired parts are joined into a stub with their ids and one bin, which needs no new format | 2.7 to 3.1 cores and 25 MB/s. The median 10 s had a p99 of about 50 ms, against about 100. These are two runs on the same machines |
+| **Each stub cost about 0.6 CPU seconds,** six times my guess, since it writes and indexes all the slab's ids again. One came for each eighth of a slab, however short | One comes for each 32 bins | From 0.25 stubs a second to 0.07. The median 10 s went from 105 ms to 47, within one run on other machines, but not alternately |
 | **Folding came in waves.** All twelve tiles went by the age of the same cuts, so four threads took every core for 20 ms in each 200 | Each tile folds at a moment of its own | The wait for a search thread at p99: 17 to 11.5 ms on the slowest node, and 8.5 to 8 and 4 to 3.5 on the others. Seven periods each. A later stretch showed no gain |
 | **A slow moment fed itself.** A keeper whose replies took over 80 ms, or that missed a probe by 15 ms, lost its reads to replicas that had to search files. 630 of those, at 10 to 15 ms each, made a p99 of 280 ms | Only a warm replica's least reply time counts against it, and it may be silent for 80 ms | The first cause is gone by construction. Spikes remain, from keepers that are over 80 ms behind. Not timed by itself |
 | **The pool was full of holes.** Blocks were refused with 7.3 to 8.7 GB of 9.1 in use. In the twelve refusals that were looked at, all were a bin's unsaved sensors, of 2 to 2.8 MB. Seconds then fell below the usual window, so all their queries were passed on | Those sensors are in blocks of 128 KiB | Not timed by itself |
@@ -39,6 +40,7 @@ A longer retention still pays for one join of each row. So **4 x under a short r
 | tried | result |
 | --- | --- |
 | Sending clients only to keepers | No gain: p99 in the node was 72, 48 and 38 ms, against 72, 49 and 50. Clients could no longer spare the slowest machine |
+| Weighing a client's choice by each node's mean latency, besides its open queries | None: the median p99 was 48 ms against 47, in 26 and 25 periods |
 | Shorter slices for the threads on a query's way (`sched_setattr`), and searches at the feed's priority | No gain in either of two trials |
 | Folding, building and marking in the kernel's idle class | The only variant that led in both trials: 33, 41 and 24 ms in the nodes, against 53, 50 and 32. Clients saw no clear difference. **Not built:** a thread needs privileges to leave that class, so a flood or a busy neighbour would starve a tile amid its fold |
 | The same at niceness 10 to 15 | About half of that in the nodes, and nothing for clients |
@@ -48,10 +50,26 @@ A longer retention still pays for one join of each row. So **4 x under a short r
 
 My first reading of the scheduler's trial was that nothing helped and the default was best. `bench` prints a period 10 s after its end, so every label was off by one.
 
+## With one of three dead
+
+This is 71d3e3a0 at 2.5 x, with 19 minutes stored. The leader was killed, and started four minutes later. Of 156 checked answers, 155 were exact and one within bounds.
+
+| minute | the worse of the two other nodes: p99; worst query, in ms | acknowledgements' p99 |
+| --- | --- | --- |
+| before, on all three | 22; 224 | 115 |
+| the four with one dead | 48; 246, then 46; 246, then 33; 134, then 34; 1,040 | 150, 153, 86, 87 |
+| its return | 97; 375 | 1,790, with those that went to it |
+| the next two, on all three | 46; 154, then 36; 217 | 124, 87 |
+
+The two missed no query. `bench` was not told of the fault, so it went on trying the dead node with 11 to 17 queries a second, and called those minutes not held.
+The node had been given up, so it copied 14 GB and was ready after 112 s. Four of its tiles were outrun, and copied twice.
+
+A run at 3 x was spoilt by a host that took up to 4.7 of one machine's eight cores. That node fell behind the buffer in the preload. **Its copies were outrun again and again for six minutes,** until the run was ended, while the other two served at a p99 of 100 to 300 ms.
+
 ## Questions for separate machines, written before the runs
 
 One machine cannot give three nodes 16 GiB and 23 GB of disk each while other work goes on beside them. The smallest cluster is three servers, and eight cores of load.
 
 - With 19 minutes stored under a retention, which bins are read from files, by whom, and why were they not in memory? What fills the page cache?
 - With 19 minutes of 2.5 x stored, is the load held when one of three machines dies, and when it comes back?
-- Is 4 x held for 30 minutes under a retention?
+- Is 4 x held for 30 minutes under a retention? If it is marginal on these machines, is 3.5 x, and how does a node return at that load?
