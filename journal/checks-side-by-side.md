@@ -45,6 +45,20 @@ Of 331 planted bugs, 52 are caught only by tests that it leaves out, most by `Ho
 The 40 that rest on the simulation's seeds were run with 200 in place of 1,000 (`sim/planted-bugs/run --quick`), and all were caught. The others name a test that it runs unchanged, and were not run again.
 It would also have missed [a real wrong answer](bugs/a-waiting-read-lost-rows-to-a-smaller-box.md), which only seed -480 showed.
 
+### Single tests of slow classes
+
+Later 66 planted bugs rested on classes that are left out. Each was run, to learn which test catches it first. `.ci/slow-tests.txt` now names those tests that took under 50 s on a very busy machine.
+
+| | tests | planted bugs | seconds, at a load of over 100 |
+| --- | --- | --- | --- |
+| added | 31 | 45 | 461 |
+| still left out | 10 | 20, of which five are `NamesakeTest`'s and six `ErasuresTest`'s | 1,453 |
+
+Three classes that no planted bug names went in exchange: `MovedMembersTest`, `MovedOutsidersTest` and `RoughFoundingTest`, which took 899 s in the same run. The whole check has still not been timed on a quiet machine.
+
+**One bug escaped its own test,** `move-every-copy-into-one-zone`. The test's tile was idle when the disks filled, and only a written one is moved. And the bug removed only the second of two checks, which that scene cannot reach while the first stands.
+The test has a second case, and the bug removes both. So no test fails if only the second goes.
+
 ## Wrong guesses
 
 - **Idle priority would keep the simulation from slowing real nodes.** With every virtual core busy, the host took up to a fifth of the time, and tests on real nodes took two to five times as long.

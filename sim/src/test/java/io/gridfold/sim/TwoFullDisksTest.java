@@ -86,9 +86,13 @@ class TwoFullDisksTest {
     scene.finish();
   }
 
-  /** The tile's replicas in the full zones are its only ones outside the first. */
-  @Test
-  void twoFullZonesRefuseWritesAndKeepTheirCopies() {
+  /**
+   * The tile's replicas in the full zones are its only ones outside the first. Only a tile that is
+   * being written is moved.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoFullZonesRefuseWritesAndKeepTheirCopies(boolean beingWritten) {
     scene = new Scene(Rig.start(new World(1), SETTINGS, 3, 3, machine -> zoneOf("abcaa", machine)));
     Member first = scene.nodes().getFirst();
     List<Member> full = List.copyOf(scene.nodes().subList(1, 3));
@@ -96,6 +100,9 @@ class TwoFullDisksTest {
     scene.rig.cluster().join("m3", List.of(first.host().id()));
     scene.rig.cluster().join("m4", List.of(first.host().id()));
     scene.rig.health().await();
+    if (beingWritten) {
+      scene.feed(first, SECONDS);
+    }
     full.forEach(node -> node.host().disk().fill(RESERVE_BYTES / 2));
     scene.feed(first, 15 * SECONDS);
     assertRefusesWrites("the disk of node");
