@@ -52,7 +52,7 @@ Later 66 planted bugs rested on classes that are left out. Each was run, to lear
 | | tests | planted bugs | seconds, at a load of over 100 |
 | --- | --- | --- | --- |
 | added | 31 | 45 | 461 |
-| still left out | 10 | 20, of which five are `NamesakeTest`'s and six `ErasuresTest`'s | 1,453 |
+| still left out | 10 | 20, of which five are `NamesakeTest`'s | 1,453 |
 
 Three classes that no planted bug names went in exchange: `MovedMembersTest`, `MovedOutsidersTest` and `RoughFoundingTest`, which took 899 s in the same run. The whole check has still not been timed on a quiet machine.
 

@@ -44,7 +44,7 @@ What C2 makes of a loop cannot be a test. It depends on the profiles, on when th
 
 **That is less strict.** It misses a box that has another cause, such as an operation that the processor lacks, or a new JDK. So the old form stays, and is off by default. Run it after a change to a kernel or the JDK, with other classes before it:
 
-    mvn -Dnolint -pl server test -Dtest.forks=1 -Dgridfold.compiled=true -Dtest='SearchMemoryTest,ConcurrencyTest,PackedSlabTest'
+    mvn -Dnolint -pl server test -Dtest.forks=1 -Dsurefire.runOrder=alphabetical -Dgridfold.compiled=true -Dtest='SearchMemoryTest,ConcurrencyTest,PackedSlabTest'
 
 ## What failed, and what is open
 
