@@ -62,6 +62,46 @@ The summary had left out the other steps. A request with sensors took about 9.6 
 Together they took one node's CPU from 5.06 s to 4.2, and the gateway's part from 0.51 s to too little to see. Counts, sums and sensors were equal before and after.
 What is left is flat. Reading and hashing ids, which a window over two slabs needs, is 14%. Without sensors, parsing and printing take 0.25 s on one thread, and collecting their garbage 0.17.
 
+### Beside the usual load, it is not shown
+
+There was one more run of three nodes, with the change, and with a retention of 21 minutes. Its host withheld 136 s of CPU, where those above lost 1 to 3, and the same plain roads took 1,680, 1,730 and 1,620 ms.
+With sensors the first request **failed**, and the others took 3,990, 3,290 and 3,760 ms. The step before them was held, at a p99 of 30 ms, and all 129 answers that were checked were exact.
+
+So sensors took 2.2 times as long as plain roads there, and 3.1 times before, which would be 2.1 s on a quiet host. That is only reasoned. The run cannot tell the host from two other suspects:
+under such a retention slabs now stay in parts, and a leaf's codes are read from each part; and no road is settled if tiles were replaced within its window.
+The warm-up asks for no tags or sensors, so a node's first such request also compiles that code.
+
+## Beside the peers
+
+`experiments/questions/table` ran cb3a47c1, 0.5.1 and both peers on one quiet EPYC, three times in turn. Each had four cores, and three others ran meanwhile on other cores. Cells are mean latencies in ms.
+The first answers agreed in all four systems, by the last three digits of their counts and sums. For roads and districts, which the peers' SQL approximates, the two builds agreed.
+
+| | target | now | 0.5.1 | ClickHouse | DuckDB |
+| --- | --- | --- | --- | --- | --- |
+| the plain mix | no slower | 0.75, 0.58, 0.73 | 0.75, 0.63, 0.73 | | |
+| its CPU | | 0.62, 0.48, 0.60 | 0.65, 0.53, 0.62 | | |
+| the CPU with `where` | four times that | 1.42, 0.98, 1.24 | 11.1, 9.8, 10.0 | | |
+| a box of 500 m | no slower | 0.41, 0.32, 0.36 | 0.39, 0.27, 0.40 | 10, 11, 11 | 13, 18, 12 |
+| of 20 km | no slower | 1.5, 1.1, 1.3 | 1.5, 1.4, 1.4 | 78, 73, 60 | 73, 68, 52 |
+| a polygon of 20 km | no slower | 7.0, 4.3, 3.8 | 7.3, 4.0, 3.9 | 300, 269, 216 | |
+| a grid | no slower | 31, 25, 26 | 29, 25, 25 | 191, 262, 182 | 218, 281, 212 |
+| 200 districts | no slower | 44, 34, 37 | 50, 39, 39 | 742, 755, 717 | |
+| percentiles of 20 km | 40 | 15, 14, 16 | 162, 133, 130 | 65, 72, 59 | 53, 56, 52 |
+| of 1.5 km for a day | 35 | 28, 25, 23 | | 48, 52, 46 | 32, 34, 32 |
+| sensors of 8 km | 100 | 80, 57, 70 | 273, 223, 244 | 84, 92, 71 | 82, 91, 81 |
+| of 20 km | 600 | 285, 278, 282 | 413 | 328, 512, 280 | 347, 605, 342 |
+| 50,000 roads, at rest | 1,000 | 650, 496, 659 | 1,236, 825, 1,194 | 2,810, 2,639, 2,449 | 4,027, 3,999, 4,125 |
+| with sensors | 2,700 | 1,710, 1,334, 1,460 | 413 | 3,976, 4,065, 3,920 | 5,466, 5,248, 5,682 |
+| a car's ten minutes | 100 | 26, 21, 22 | 721, 687, 689 | 4.2, 3.9, 3.4 | 4.5, 3.6, 3.7 |
+| its day | 100 | 44, 39, 31 | | 13, 13, 12 | 20, 21, 19 |
+| export as CSV, s | 3.9 | **6.6, 5.7, 6.0** | | | 3.7, 3.0, 3.3 |
+| as Parquet | 5 | **8.5, 7.1, 7.8** | | | 2.5, 2.2, 2.5 |
+| import of CSV | 8 | **12.7, 10.7, 10.6** | | | 3.4, 2.5, 3.0 |
+| of Parquet | 8 | **20.7, 16.0, 17.3** | | | 2.0, 1.5, 1.7 |
+
+The peers are up to twice as quick here as on the study's Xeon. So sensors of a large box are only level with them, and a grid is 6 to 10 times as quick, where the study had 11.
+An export as CSV keeps only two cores busy, since a page is printed only once the last has been sent.
+
 ## `sensors` on small nodes
 
 A tester had got 413 for 60,000 ids on nodes of 1g. Three such nodes list 60,000 cars that stay in their places, and choose among 120,000. They list 30,000 that each have rows in all of five tiles, and refuse 60,000 of those in 0.1 s.

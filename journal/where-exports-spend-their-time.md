@@ -38,6 +38,8 @@ Wall times were from 8 to 37 s for CSV and from 12 to 67 for Parquet, and follow
 
 ## A second look
 
+[On a quiet machine](long-windows-and-many-roads.md#beside-the-peers) all four aims are missed, by 1.3 to 2.6 times.
+
 | change | gain by itself |
 | --- | --- |
 | print eight digits in one word, and a date or a time of day as one number | a row takes 135 ns for 151. We had expected half: digits were 40% of the samples, but probably hid the wait for the page's fresh memory |
