@@ -15,7 +15,7 @@ class ChaosIT {
   void threeNodesKeepEveryPromiseThroughFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws Exception {
     String report =
-        Gridfold.run(
+        Gridfold.runInSteps(
                 "chaos",
                 "--seed=1",
                 "--seconds=35",
