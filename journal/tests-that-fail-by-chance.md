@@ -27,18 +27,10 @@ All 2,464 worlds were equal, in 776 tests of 130 classes out of 137. Only the fi
 A seeded test repeats on one commit, but any change that moves an event deals all seeds anew. A test of 14 seeds for a promise that fails in 1% of them then fails after one change in ten.
 That happened to `DistantMachineTest`. The cure is to run a thousand seeds and mend the cause, as for [a batch that left too late](bugs/a-batch-left-a-distant-writer-too-late.md), and not to choose other seeds.
 
-## Limits that only end a hang
-
-Two were within three times of the usual time. Neither judges a promise: `chaos` and each script have limits of their own for that, which are unchanged. Both changes are looser for a run that is slow but not hung.
-
-| what | usually | limit | now |
-| --- | --- | --- | --- |
-| `ChaosIT`'s command | 62 to 72 s. On seven cores that it shared with much else, it was still going at 120 s | 120 s in all | 120 s without a line of output |
-| a script in `known-issues` | up to 71 s, and 166 s in one run on a very busy machine | 240 s | 600 s in `.ci/run` |
-
-Of the classes with a `@Timeout` for each test, none took much over half of it in all. Limits inside the scripts and the tests on real nodes were not compared with their usual times.
-
 ## What is left
 
+- **`ChaosIT`** takes about 62 s, and the tests give any command 120 s before they call it hung. On seven cores that it shared with much else, it was still going at 120 s. It took 72 s in a full run at a load of over 100.
+- **The scripts in `known-issues`** get 240 s each. They usually take up to 71 s, and one took 166 s in a run on a very busy machine.
+- Both limits were raised, and put back: a fault test may be replaced only by one as strict, and no run that was shown to be sound has reached either. Limits inside the scripts and the tests on real nodes were not compared with their usual times.
 - **`StoppedImportIT`,** by reading: after SIGTERM, `import` waits 200 ms for the thread that reads its pipe. If that thread has bytes in hand and gets no core for so long, they are neither sent nor counted. This was not seen.
 - Nothing ran with AVX-512.

@@ -15,7 +15,7 @@ class ChaosIT {
   void threeNodesKeepEveryPromiseThroughFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws Exception {
     String report =
-        Gridfold.runInSteps(
+        Gridfold.run(
                 "chaos",
                 "--seed=1",
                 "--seconds=35",
