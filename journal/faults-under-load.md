@@ -143,3 +143,9 @@ By second 15 there are 60 CPU seconds. Replaying in cold code takes 25, refusing
 | the compilers work only on code that runs, until the node takes requests | 14.2 | 22.0 |
 
 Replaying each tile's keeper first would open a node after a third of the replay, but leaves the sum as it is. It was not built.
+
+## The scripts of the known issues
+
+They need 20 quiet cores, and **none was run at its size.** Two were tried at 0.5 x on nodes of two cores, while other work shared those cores at a load of 150 to 190.
+In `slow-after-power-loss`, queries failed for 71 s and writes for 92, with no wrong answer. That says little, but was not repeated on free cores. `one-fault-under-load` did not end within the 260 s that it was given.
+The rows of the known issues rest on the runs above, and those on cold starts were left as they were.
