@@ -69,6 +69,7 @@ With sensors the first request **failed**, and the others took 3,990, 3,290 and 
 
 So sensors took 2.2 times as long as plain roads there, and 3.1 times before, which would be 2.1 s on a quiet host. That is only reasoned. The run cannot tell the host from two other suspects:
 under such a retention slabs now stay in parts, and a leaf's codes are read from each part; and no road is settled if tiles were replaced within its window.
+On one live node with that retention, codes were only 6% of the request, but its quick load had left few parts, so that settles nothing.
 The warm-up asks for no tags or sensors, so a node's first such request also compiles that code.
 
 ## Beside the peers
@@ -110,6 +111,7 @@ That is the manual's limit, since each id counts once for every tile. Joining th
 ## `chaos`
 
 It asked for neither percentiles nor `with=sensors`, since its oracle only adds. Now such a request follows an export of the same readings, which the checker judges. Nothing leaves that dataset, so equal counts mean equal rows, and the client works the figures out from the export.
+With the upper middle sensor planted in place of the lower, 7 answers broke the promise in 20 s.
 
 ## Measured, and left
 
