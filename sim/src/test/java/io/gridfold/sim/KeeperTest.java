@@ -60,7 +60,10 @@ class KeeperTest {
     scene.finish();
   }
 
-  /** The nodes that get one query's small reads, if every reply says "behind" for so long. */
+  /**
+   * The nodes that get one query's small reads, if every reply says "behind" for so long. A replica
+   * answers unasked once it has caught up, and the echo of its reply stands for that.
+   */
   private Set<Host> askedWhileBehind(Member gateway, long nanos) {
     var hosts = new HashSet<Host>();
     long untilNanos = scene.world.nowNanos() + nanos;
@@ -76,7 +79,9 @@ class KeeperTest {
               ? new Results(done.read(), behind, 0, done.coldRanks())
               : message;
         });
+    scene.world.network().setEcho(nanos);
     ask(scene.dataset, gateway, 0);
+    scene.world.network().setEcho(0);
     return hosts;
   }
 

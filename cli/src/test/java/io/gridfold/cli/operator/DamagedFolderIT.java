@@ -10,6 +10,7 @@ import io.gridfold.env.Loss;
 import io.gridfold.node.salvage.Salvage;
 import io.gridfold.runtime.Fatal;
 import io.gridfold.runtime.FileDisk;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,10 +149,15 @@ class DamagedFolderIT {
     Files.write(log, Arrays.copyOf(records.array(), counted));
   }
 
-  private static List<Path> files(TestCluster.Node node, String kind) throws IOException {
-    try (var paths =
-        Files.find(Path.of(node.dir(), "tiles"), 2, (file, _) -> file.toString().endsWith(kind))) {
-      return paths.toList();
-    }
+  /** It reads only names, since a running node deletes files meanwhile. */
+  private static List<Path> files(TestCluster.Node node, String kind) {
+    return entries(Path.of(node.dir(), "tiles"))
+        .flatMap(DamagedFolderIT::entries)
+        .filter(file -> file.toString().endsWith(kind))
+        .toList();
+  }
+
+  private static Stream<Path> entries(Path folder) {
+    return Stream.ofNullable(folder.toFile().listFiles()).flatMap(Stream::of).map(File::toPath);
   }
 }

@@ -13,6 +13,7 @@ import io.gridfold.intake.Chunk;
 import io.gridfold.intake.IntakeMessage.Append;
 import io.gridfold.intake.stream.WriterReplies.Sender;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.cut.LedgerView;
 import io.gridfold.ledger.map.TileSet;
 import java.util.BitSet;
 import java.util.List;
@@ -30,7 +31,8 @@ class FlowQueueTest implements Loop {
         new Env(
             this, null, null, null, null, null, null, null, null, null, null, null, null, null,
             null);
-    var context = new Context(env, tuning, null, null, null, null);
+    var view = new LedgerView(new NodeId("a"), 1, tuning);
+    var context = new Context(env, tuning, null, view, null, null);
     var queue = new FlowQueue(context, FLOW, new WriteMemory(tuning).newShare());
     for (int batch = 0; batch < 2_000; batch++) {
       var chunk = new Chunk(List.of(new Chunk.Part(1, new byte[45])));
