@@ -32,6 +32,29 @@ If an answer costs *a* and a refusal *r*, then at *k* times the capacity the sha
 
 **So 90% at three times the capacity is out of reach while answers are that cheap.** Only a client that backs off, or a proxy that refuses for the node, spares those calls. Holding a refusal would slow the client, but [that lost](the-lane-and-the-gate.md#the-prototype).
 
+### Against 0.5.1
+
+Three nodes of four cores and 13g ran alternately on one machine, with the feed of 4 x and **about a minute stored.** Its host was busy: the cores waited 111 to 196 s for it in 0.5.1's runs, and 39, 173 and 52 s in the others.
+
+    bin/gridfold bench --launcher BUILD/bin/gridfold --cores 0-3,4-7,8-11 --load-cores 12-31 --memory 13g --seed 31 --check 1 --recovery-time 1s --warm-up 0 --sides 3 --preload 5s --scale 4 \
+      --query-connections 3000 --timeline 1s --phases 22s:2000-30000,3s:10000,2s:48000,8s:48000,4s:10000,2s:72000,8s:72000,4s:10000
+
+| | 9f9458ca | c030992b |
+| --- | --- | --- |
+| the most good answers in a second of the ramp | 1,000; 3,000; 2,000 | 29,000; 17,000; 29,000 |
+| 48,000 offered: good a second, from the third | 0; up to 5,000; 1,000 | 25,100; 16,900; 23,800 |
+| a 429's p99 then, in ms; and once it had a connection | | 330, 946, 713; 194, 270, 213 |
+| 72,000 offered: good a second, from the third | none kept; up to 8,000; 4,000 | **14,700; 0; 0** |
+| a 429's p99 then; and once it had a connection | | 455, 1,700, 3,130; 185, 243, 261 |
+| million rows a second in both floods, of 1.6 | not kept | 1.56 to 1.65 |
+| level after the first flood; after the second, in s | never | 1, 1, 1; 1, 2, over 4 |
+| checked answers | none | 303, all exact |
+
+0.5.1 collapsed in the ramp, on cold code. Its runs were ended after 112 s, so its figures are read from the timeline, to the nearest thousand.
+**The targets are missed.** At 48,000, which is under twice the ramp's best, 82 and 87% of that were good in the two calmer runs. Nor do these runs show a gain over [the last ones](where-the-time-goes.md#all-changes-together-against-051).
+At 72,000 the nodes still gave 13,000 to 21,000 answers a second, but too slowly to keep up with the client's 9,000 connections. Its queue then made them late. The generator was late too, on seven cores, so its part is not known.
+In an earlier single run with 8,192 connections to a node, 18,500 and 2,330 were good. An overloaded node spends its first second or two opening thousands of connections, and the queue that forms then drains slowly. That is the next thing to shorten.
+
 ## Gateways
 
 In the simulation, nine nodes took queries in turn, so most were for tiles elsewhere. At twice their capacity, writes failed.
