@@ -2,9 +2,84 @@
 
 The goal is 9.6 million rows and 48,000 queries a second on 30 machines of four cores, with ten minutes stored, at a p99 of 100 ms through a restart and a lost machine.
 [The runs before these](where-the-time-goes.md#slower-machines-and-thirty-of-them) had collapsed. The machines are virtual EPYCs whose speed varies twofold. Their traffic goes through a tunnel that uses their own cores, in packets of up to 60,000 bytes.
-Twelve more machines of four cores made the load. **Every figure is from a single run.**
+Up to twelve more machines of four cores made the load. **Every figure is from a single run.**
 
-RESULTS
+## The runs
+
+**The goal is missed.** On these machines the tunnel leaves a node under three cores, and 24 x needs about 3.6 of the four with ten minutes stored. Times are in ms.
+
+    gridfold bench --url ... --scale 24 --preload 0 --self-warm-up 7s --warm-up 600s --duration 180s --retention 21m --drill outside --recovery-time 420s --part I/12 --meet ...
+
+| machines | load, from an empty cluster | build | result |
+| --- | --- | --- | --- |
+| 30 of four cores | a ramp to 18 x, and then 24 x, with under five minutes stored | bd5dd829 | 18 x: p99 59, none refused. 24 x: 1% of the queries refused in 90 s, with the feed nearly whole. 991 answers exact, 5 within bounds |
+| 30 of four cores, warm | 18 x | 4783d254 | G2 |
+| 30 of four cores, cold | straight into 20 x | 4783d254 | **Collapse.** Cold code left no core idle, a backlog formed, and the stored rows sank to a tenth. It was ended after five minutes, with no check |
+| 18 of four cores, cold | straight into 12 x | the three changes below, on 71d3e3a0 | None missed and no write refused. p99 was 460 to 880 in the first 5 s, 200 at 15 s and 75 at 25. In minutes 2 to 10 it was 47, 58, 43, 63, 53, 60, 57, 55 and 79, so it was **not held from 15 s.** 240 answers exact |
+| 30 of **five** cores and 16 GiB, each node pinned to four | straight into 24 x | the same | 2,000 queries and 5,400 attempts to write were refused in the first minute. Then p99 90, 84, 69, 72, 120, 99, 76, 85 and 87 |
+| | minutes 11 to 15 | | p99 181, 218, 108, 123 and 90. Three nodes refused 4,700 queries in the twelfth, when seven tiles had just gone to other nodes |
+| | minutes 16 to 20: the loss of a machine with ten tiles, and 90 s later a restart | | The feed stayed whole, with 369 attempts refused. **1.2% of the queries were refused:** 3,200, 12,100, 39,100, 115,000 and 2,000. The restarted node was ready after 104 s. In all, 575 answers were exact and 1 within bounds |
+
+In the last of these, one load machine had 1.5 of its cores taken by its host, which about doubled the times of its twelfth of the queries.
+
+## Where the time goes
+
+This is the run on five cores, by `experiments/time/sample`.
+
+| | minutes 14 and 15 | minute 19, with two nodes away and the pools full | the limit, and how it is counted |
+| --- | --- | --- | --- |
+| the nodes' cores, of 120 | 65 | 71 | **6:** 350 ns a row over three copies and 55 µs a query, by bare loops |
+| the tunnels' | 35 | 38 | 0, with a network card |
+| a query: typical; slowest 1% | 24; 90 to 123 | 43; refused | 4: one round trip from the client, and one for a fresh cut |
+| a write: the same | 118; 330 to 457 | 153; 651 | 30: half a gap between cuts, three round trips and two syncs |
+| written to a node's disk; read from it, MB/s | 51; 9 | 53; 20 | 42: the log's 35 bytes a row and 9 in the store; 0 |
+| **a node's four cores, as a mean** | | | |
+| computing, in the program and the kernel, with the tunnel's part of those cores | 2.64 | 3.01 | |
+| of which the node's own calls to the kernel | 0.40 | 0.47 | |
+| the network's interrupts | 0.16 | 0.17 | |
+| idle while a thread waits for the disk | 0.01 | 0.01 | |
+| idle | 1.07 | 0.67 | |
+| taken by the host | 0.09 | 0.11 | |
+| **its threads: running / waiting for a core / for the disk** | | | |
+| searches | 0.64 / 1.03 / 0 | 0.74 / 1.95 / 0 | |
+| clients' sockets, with parsing | 0.33 / 0.67 / 0 | 0.34 / 0.95 / 0 | |
+| folding | 0.30 / 0.31 / 0 | 0.34 / 0.61 / 0 | |
+| the main loop | 0.29 / 0.31 / 0 | 0.29 / 0.45 / 0 | |
+| slicing and applying | 0.19 / 0.30 / 0 | 0.26 / 0.70 / 0.01 | |
+| peers' bulk | 0.14 / 0.18 / 0 | 0.15 / 0.30 / 0 | |
+| checkpoints | 0.12 / 0.25 / 0.01 | 0.16 / 0.69 / 0.02 | |
+| logs, the collector and compilers | 0.11 / 0.13 / 0.02 | 0.18 / 0.26 / 0.03 | |
+
+| over the 30 machines | half | 90% | the last | why the last was last |
+| --- | --- | --- | --- | --- |
+| warm after, in s | 24 | 28 | 32 | not traced |
+| a gateway's mean time for a query, in minutes 14 and 15 | 21 | 25 | 96 | **A slower machine:** its host took 1.2 cores. The next, at 36, had **more work:** nearly three times the usual searching |
+
+The machines are mostly busy, at eleven times the limit. The tail is one or two machines. Gateways give a slow one's stream fewer batches, but clients still send it their queries, and its tiles stay for minutes.
+**From the sixteenth minute, memory ends.** The hot pools reach their 8.7 GB, and a series goes back 19 minutes. In minute 19 most nodes were dropping slabs, and the three that refused most had among the highest rates of that. So the faults and the full pools came together, and their parts are not known.
+
+## The crowd
+
+The run on 18 machines went on into the crowd, with ten minutes stored. The feed stayed whole, but **37% of the queries were refused in the first 75 s, and 25% in the next.** That was down to 17% at the end.
+
+The crowd's tile was divided within 4 s. But each of its 12,000 queries a second also searches the closed tile, whose 122 million rows were on three nodes. Those had one core each for searches, and a search there takes about half a millisecond.
+Eight readers came in three waves, after about 45, 90 and 125 s. Each copied 1.6 GB at about 50 MB a second, from nodes that were full, and a tile gets no more readers while some are on their way.
+
+By arithmetic the crowd needs 12 to 15 more cores, with its messages, and the 18 machines had 22 idle. So it could fit, but only if spread over nearly all of them. Copying that takes 20 GB, which cannot be done in 15 s. Cheaper searches of a dense tile are the way, and were not tried.
+
+## A thousand small nodes
+
+They have 512m, 40 to a machine of eight cores.
+
+| load | build | result |
+| --- | --- | --- |
+| cold and empty, straight into 3 x; and again when warm | bd5dd829 | **Collapse,** both times: about 5% of the queries were good, and half to three quarters of the rows were stored. The two load machines were full of resent bodies. 0.5.1 had held the second |
+| 1 x, and a ramp to 3 x, from six load machines with **one connection for writes to each node** | 4783d254 | 3 x had a p99 of 373, and 274 attempts to write refused. The tiles went from 12 to 38 meanwhile |
+| then a feed of 6 x, for 70 s | | 75% of the queries were good, and under 0.1% were missed. But only **710,000 rows a second** were stored, where 1.2 million had been |
+| then 3 x again, for 70 s | | 62% good and 480,000 rows. The backlog never went |
+
+None of these reached its check of the answers. So queries now survive with a bounded client, where 0.5.1 missed most with an unbounded one, but **the feed still sinks past capacity.**
+An answer's searches took 3 ms at 1 x, 6 at 3 x and 18 to 23 in the overload, counting their waits for a core. Probably the throttle then gives the feed's cores to them, and each division makes them dearer. That was not tested.
 
 ## What the network costs
 
@@ -57,6 +132,7 @@ A gateway draws three streams, and leaves one whose writer's searches wait 1.4 t
 - **Readers for the largest city's tiles.** With the threshold at a fifth, about 45 copies began at once, at 1 GB a second in all. That took the last idle cores, and the cluster collapsed within 30 s. A full cluster has no room to rebalance by copying.
 - **Credit as the cause of the decay.** On four cores, 24 x ran for two minutes and then sank to 2.3 million rows a second. I blamed the span, which `WriteCreditTest` shows can refuse half of a feed that the tiles could take. But the collapse above decayed just the same with the longer span.
   Once a backlog has formed, `bench` sends it again on 184,000 connections, at 35,000 bodies a second. Its own machines are then full, its queues scramble the feed, and the nodes spend a fifth of their time parsing what they refuse. Holding a refusal for 1.5 s cannot slow so many connections.
+  After the cold start into 20 x, only a tenth was stored though each node had 0.8 cores idle. Why so little is admitted then is not known. The decay has not been run with a client that obeys `Retry-After`.
 - **The thread that read the switches** was started among the warm-up's threads, was interrupted with them, and then spun. That spoilt one run.
 
 ## A real loss of power, and a partition
