@@ -6,16 +6,17 @@ Up to twelve more machines of four cores made the load. **Every figure is from a
 
 ## The runs
 
-**The goal is missed.** On these machines the tunnel leaves a node under three cores, and 24 x needs about 3.6 of the four with ten minutes stored. Times are in ms.
+**The goal is missed.** On these machines the tunnel leaves a node under three cores, and 24 x needs about 3.5 of the four with ten minutes stored. They carry 18 x, but not through a fault. Times are in ms.
 
     gridfold bench --url ... --scale 24 --preload 0 --self-warm-up 7s --warm-up 600s --duration 180s --retention 21m --drill outside --recovery-time 420s --part I/12 --meet ...
 
 | machines | load, from an empty cluster | build | result |
 | --- | --- | --- | --- |
 | 30 of four cores | a ramp to 18 x, and then 24 x, with under five minutes stored | bd5dd829 | 18 x: p99 59, none refused. 24 x: 1% of the queries refused in 90 s, with the feed nearly whole. 991 answers exact, 5 within bounds |
-| 30 of four cores, warm | 18 x | 4783d254 | G2 |
+| 30 of four cores, warm | 18 x | 4783d254 | In each of ten minutes p99 was 52 to 77, and no query was refused. The one load machine whose timeline was read had 19 attempts to write refused as it began |
+| | minutes 11 to 13: six tiles go to other nodes, 20 s later a machine is lost, and 85 s later another restarts | | The feed stayed whole. **p99 187, 332 and 301,** and 3,300 queries refused. The restarted node was ready after 85 s. In all, 312 answers were exact and 8 within bounds |
 | 30 of four cores, cold | straight into 20 x | 4783d254 | **Collapse.** Cold code left no core idle, a backlog formed, and the stored rows sank to a tenth. It was ended after five minutes, with no check |
-| 18 of four cores, cold | straight into 12 x | the three changes below, on 71d3e3a0 | None missed and no write refused. p99 was 460 to 880 in the first 5 s, 200 at 15 s and 75 at 25. In minutes 2 to 10 it was 47, 58, 43, 63, 53, 60, 57, 55 and 79, so it was **not held from 15 s.** 240 answers exact |
+| 18 of four cores, cold | straight into 12 x | 71d3e3a0, with the three changes below | None missed and no write refused. p99 was 460 to 880 in the first 5 s, 200 at 15 s and 75 at 25. In minutes 2 to 10 it was 47, 58, 43, 63, 53, 60, 57, 55 and 79, so it was **not held from 15 s.** 240 answers exact |
 | 30 of **five** cores and 16 GiB, each node pinned to four | straight into 24 x | the same | 2,000 queries and 5,400 attempts to write were refused in the first minute. Then p99 90, 84, 69, 72, 120, 99, 76, 85 and 87 |
 | | minutes 11 to 15 | | p99 181, 218, 108, 123 and 90. Three nodes refused 4,700 queries in the twelfth, when seven tiles had just gone to other nodes |
 | | minutes 16 to 20: the loss of a machine with ten tiles, and 90 s later a restart | | The feed stayed whole, with 369 attempts refused. **1.2% of the queries were refused:** 3,200, 12,100, 39,100, 115,000 and 2,000. The restarted node was ready after 104 s. In all, 575 answers were exact and 1 within bounds |
@@ -108,7 +109,7 @@ A node has 15,500 packets a second at 24 x, so the tunnel takes 1.15 of its four
 ## What each change gains
 
 One run at 23 x changed a [setting](../experiments/thirty/README.md) every 30 s, with windows of 80 s so that searches kept their cost. Each line adds to the one above, unless it says otherwise.
-A p99 is the median of the load machines' periods of 10 s, and moves by a third with the hosts. The counts are steadier.
+A p99 is the median of the load machines' periods of 10 s, and moves by a third with the hosts. The counts are steadier. The run later collapsed, so no answer of it was checked.
 
 | | queries: p50, p99 | acknowledgements' p50 | a node's messages; packets out | a round, ms | idle cores: mean, least |
 | --- | --- | --- | --- | --- | --- |
@@ -129,7 +130,9 @@ A gateway draws three streams, and leaves one whose writer's searches wait 1.4 t
 
 ## What failed
 
-- **Readers for the largest city's tiles.** With the threshold at a fifth, about 45 copies began at once, at 1 GB a second in all. That took the last idle cores, and the cluster collapsed within 30 s. A full cluster has no room to rebalance by copying.
+- **Readers for the largest city's tiles.** With the threshold at a fifth, dozens of copies began at once, at 1 GB a second in all. That took the last idle cores, and the cluster collapsed within 30 s. A full cluster has no room to rebalance by copying.
+- **Moving misplaced tiles,** which the leader still does. At 18 x, the nodes' cores went from 43 to 50 once six tiles had moved, and to 52 with the lost machine. At 24 x each of two moves added about 5, and the second brought the first refusals.
+  Every query there searches two tiles for as long as its window spans both, often on two nodes, and relief comes only after that. A move should count that cost. It was not run with moves switched off.
 - **Credit as the cause of the decay.** On four cores, 24 x ran for two minutes and then sank to 2.3 million rows a second. I blamed the span, which `WriteCreditTest` shows can refuse half of a feed that the tiles could take. But the collapse above decayed just the same with the longer span.
   Once a backlog has formed, `bench` sends it again on 184,000 connections, at 35,000 bodies a second. Its own machines are then full, its queues scramble the feed, and the nodes spend a fifth of their time parsing what they refuse. Holding a refusal for 1.5 s cannot slow so many connections.
   After the cold start into 20 x, only a tenth was stored though each node had 0.8 cores idle. Why so little is admitted then is not known. The decay has not been run with a client that obeys `Retry-After`.

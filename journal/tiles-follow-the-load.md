@@ -105,6 +105,8 @@ So one cut in four is up to 11 ms late, where cuts are 40 ms apart. Planning on 
 
 ## Questions for real machines
 
+[Thirty machines at 24 times the load](thirty-machines-at-24-times.md) has the answers.
+
 | question | `gridfold bench --preload 0 --retention 21m` with |
 | --- | --- |
 | Do 1,000 small nodes take a feed of 6 x, once it has 60 tiles? Do a few cold nodes at a time go unnoticed? | `--scale 3 --warm-up 100s --duration 130s --feed 2400000 --queries 6000 --timeline 5s` |

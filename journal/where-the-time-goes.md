@@ -127,7 +127,7 @@ No checked answer was wrong. The refusals miss their 150 ms by far, and more tha
 
 **What stands in the way of 24 x.** The machines have about 85 cores left after their tunnels and hosts, and the slowest has under 2. Past that limit, the refusals keep the collapse going: `bench` resends at once, so 90,000 bodies of 70 KB were refused each second.
 The stores then used 0.1 cores a node, and the clients' sockets 0.6. The load machines' own tunnels were at 87% of a core. None of these four runs reached its check of the answers.
-The last two had a kernel that boxed a vector, which made some edges three to ten times as dear, so they understate the queries. Misplaced tiles have since come to move a tenth at a time, and refusals to be held for longer. Neither has run there.
+The last two had a kernel that boxed a vector, which made some edges three to ten times as dear, so they understate the queries. Misplaced tiles have since come to move a tenth at a time, and refusals to be held for longer. Neither had run there; [later runs](thirty-machines-at-24-times.md) have both, and the table for thirty.
 
 On the thirty, figures of clients are those of one load machine, times six. The network's tunnel takes about one of each machine's four cores.
 
