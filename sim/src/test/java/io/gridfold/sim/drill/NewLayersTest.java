@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.ClusterStatus.TileStatus;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.client.Rig;
@@ -31,7 +32,7 @@ class NewLayersTest {
   private static final Settings SETTINGS =
       Settings.standard(32 << 20).with("tileRowsPerSecond", 400).with("retileNanos", 4 * SECONDS);
 
-  private final World world = new World(1);
+  private World world = new World(1);
 
   private Rig start(int nodes) {
     Rig rig = Rig.start(world, SETTINGS, nodes, nodes);
@@ -51,7 +52,7 @@ class NewLayersTest {
   private static void finish(Fleet fleet) {
     var report = new Report();
     fleet.finish(report);
-    assertEquals(0, report.get("queries refused"));
+    assertEquals(0, report.get("queries refused"), "queries are refused");
     assertTrue(report.get("answers equal to a scan") > 5, report::toString);
   }
 
@@ -146,6 +147,16 @@ class NewLayersTest {
       assertEquals(open.size() / 2.0, (double) held, 1, open::toString);
     }
     finish(fleet);
+  }
+
+  /** About one seed in four fails, and any change of timing picks other ones. */
+  @Test
+  @ExpectedToFail("queries are refused")
+  void noJoinCostsAQuery() {
+    for (int seed = 2; seed <= 21; seed++) {
+      world = new World(seed);
+      nodesThatJoinGetTheirShareOfTheFeedByOneNewLayer();
+    }
   }
 
   @Test
