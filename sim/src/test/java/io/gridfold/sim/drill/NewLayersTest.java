@@ -132,6 +132,10 @@ class NewLayersTest {
 
   @Test
   void nodesThatJoinGetTheirShareOfTheFeedByOneNewLayer() {
+    joinThreeToThree();
+  }
+
+  private void joinThreeToThree() {
     Rig rig = start(3);
     Fleet fleet = feed(rig, 2_400, 100, 0);
     world.runFor(6 * SECONDS);
@@ -155,7 +159,7 @@ class NewLayersTest {
   void noJoinCostsAQuery() {
     for (int seed = 2; seed <= 21; seed++) {
       world = new World(seed);
-      nodesThatJoinGetTheirShareOfTheFeedByOneNewLayer();
+      joinThreeToThree();
     }
   }
 
