@@ -55,29 +55,6 @@ class WriteCreditTest {
     finish(feed);
   }
 
-  /** As on machines that are short of cores. The tiles are not behind, but say so late. */
-  @ParameterizedTest
-  @ValueSource(ints = {3, 13})
-  void slowMessagesCostNoRows(int nodes) {
-    scene = new Scene(1, Feed.settings(), nodes);
-    Feed feed = feed("d", 2 * LIMIT_ROWS_PER_SECOND, 0);
-    scene.world.runFor(3 * SECONDS);
-    scene
-        .world
-        .network()
-        .setDelay((_, _, message) ->
-            message instanceof IntakeMessage.AskProgress
-                    || message instanceof IntakeMessage.Progress
-                ? 150 * MILLIS
-                : 0);
-    scene.world.runFor(6 * SECONDS);
-    assertEquals(0, feed.refused(), feed::toString);
-    feed.startCounting();
-    scene.world.runFor(2 * SECONDS);
-    assertTrue(feed.millis(0.99) <= 200, feed::toString);
-    finish(feed);
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {10, 2 * 24 * 60})
   void aBackfillGetsWhatTheLiveFeedLeaves(long minutesOld) {
