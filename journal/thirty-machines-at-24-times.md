@@ -123,18 +123,19 @@ A p99 is the median of the load machines' periods of 10 s, and moves by a third 
 | neither of those two, but each gateway's own stream | 24, 113 | 129 | 2,200; 5,900 | 9.0 | 1.10, 0.55 |
 | as before, again | 34, 183 | 182 | 3,800; 7,600 | 15.3 | 0.78, 0.35 |
 
-The three in bold were built, without their constants, and the first was kept. The span now has two of the usual round trips to the tiles and one gap between cuts. A round first asks the voters that ended the last one, and the others after one and a half usual rounds.
-A gateway draws three streams, and leaves one whose writer's searches wait 1.4 times as long as another's. That moves up to half of a node's outgoing bytes within seconds, and copies nothing.
+The three in bold were built, without their constants, and [all three were taken back](#taken-back). The span had two of the usual round trips to the tiles and one gap between cuts. A round first asked the voters that ended the last one, and the others after one and a half usual rounds.
+A gateway drew three streams, and left one whose writer's searches waited 1.4 times as long as another's. That moved up to half of a node's outgoing bytes within seconds, and copied nothing.
 
 **A gateway's own stream** saves a crossing and two messages for each batch, and had the best line. It was not kept, because writes are to be spread by random prefix. A client that used one node would then load one stream until that was busy.
 
 ### Taken back
 
 The choice of voters and of writers is [out of the product again](../experiments/thirty/prompt-voters-and-calm-writers.patch). With both, four cases of the simulation failed: seed 86 of `WriteCreditTest`, two of `SlowCopyTest`, and the joins of `NewLayersTest`.
-Without either one, two or three of them still failed. Without both, all pass.
+Without either one, two or three of them still failed. Without both, those four passed, but two others failed: a backfill beside the live feed took 202 ms where 200 are allowed, and a late feed after a flood gave a p99 of 640 ms.
+So [the longer span](../experiments/thirty/longer-span-of-credit.patch) went too, with its test. Slow messages alone can therefore still get writes refused.
 
-**That is probably the luck of their seeds, and no fault of the two changes.** On eight other seeds the joins refused a query three times with them and twice without, and one of the copies was outrun once without them and never with.
-So these tests guard promises that the product keeps only for most seeds, and any change of timing can turn them. Find those three causes, and then put the patch back. The runs above that name 4783d254 or the three changes had it.
+**That is probably the luck of their seeds, and no fault of the changes.** On eight other seeds the joins refused a query three times with them and twice without, and one of the copies was outrun once without them and never with.
+So these tests guard promises that the product keeps only for most seeds, and any change of timing can turn them. Find those three causes, and then put the patches back. The runs above that name 4783d254 or the three changes had it.
 
 ## What failed
 
