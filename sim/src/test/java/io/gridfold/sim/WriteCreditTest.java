@@ -55,6 +55,25 @@ class WriteCreditTest {
     finish(feed);
   }
 
+  /** As on machines that are short of cores. The tiles are not behind, but say so late. */
+  @Test
+  @ExpectedToFail("writes are refused")
+  void slowMessagesCostNoRows() {
+    scene = new Scene(1, Feed.settings(), 3);
+    Feed feed = feed("d", 2 * LIMIT_ROWS_PER_SECOND, 0);
+    scene.world.runFor(3 * SECONDS);
+    scene
+        .world
+        .network()
+        .setDelay((_, _, message) ->
+            message instanceof IntakeMessage.AskProgress
+                    || message instanceof IntakeMessage.Progress
+                ? 150 * MILLIS
+                : 0);
+    scene.world.runFor(6 * SECONDS);
+    assertEquals(0, feed.refused(), () -> "writes are refused: " + feed);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {10, 2 * 24 * 60})
   void aBackfillGetsWhatTheLiveFeedLeaves(long minutesOld) {
