@@ -50,6 +50,39 @@ A longer retention still pays for one join of each row. So **4 x under a short r
 
 My first reading of the scheduler's trial was that nothing helped and the default was best. `bench` prints a period 10 s after its end, so every label was off by one.
 
+## Half an hour
+
+**4 x was carried for 30 minutes, but not held.** These are single runs of 24265192 on the older EPYCs, with [three savings that were later taken back](thirty-machines-at-24-times.md#taken-back). The hosts were picked for taking little CPU time.
+The command was `bench --url "$URLS" --retention 1230s --scale 4 --warm-up 0 --phases 10s,50s,30m`, with 19 minutes or more preloaded.
+
+| | 4 x | 3.5 x | the limit |
+| --- | --- | --- | --- |
+| minutes held, of 30 | 2 | 18 | |
+| a query: typical; slowest 1%; slowest 0.1%, in ms | 14; 157; 631 | 10.6; 72; 237 | 4, [as counted before](where-the-time-goes.md) |
+| queries refused | 5,304 of 14.4 million, all but 32 in one minute | none of 12.6 million | |
+| a write: typical; slowest 1% | 57; 264 | 45; 146 | 10 |
+| cores, of 12 | 9.1 | 8.0 | 1.0 at 4 x |
+| answers checked | 132, all exact | 157: one within bounds, the others exact | |
+
+| a node's threads at 4 x | running | waiting for a core |
+| --- | --- | --- |
+| searches | 0.80 | 1.15 |
+| folding | 0.52 | 0.35 |
+| clients' sockets | 0.47 | 0.80 |
+| batching and applying | 0.37 | 0.48 |
+| the main loop | 0.26 | 0.30 |
+| checkpoints and stubs | 0.22 | 0.46 |
+| the collector | 0.14 | |
+
+A node read 22 MB/s and wrote 89. **What stands in the way is the wait for a core,** with three of four busy. The minutes' p99 follows a search's cost: 43 ms at 417 µs, and over 120 in twelve minutes above 600.
+The slowest queries were those of large boxes, which wait for the most tiles: a p99 of 408 for a region, and 137 for a street. One host took over 0.15 cores in 24 of 175 periods, and each node had one full collection. The minute of refusals was not traced.
+
+On the quiet machine, d21ca36c held 4 x in each of five minutes, as the store grew from 10.5 minutes to 15.5. The p99 was 27 to 38 ms on 7.3 to 8.1 cores, and 71 in the cold first 10 s. The 30 checked answers were exact.
+That too is one run, with those savings or some of them. It never reached its retention, and the last minute's acknowledgements had a p99 of 189 ms.
+
+**A node that was away for 17 s at 3.5 x had not recovered two minutes later.** It had to copy tiles again, and its disk of 24 GB had no room for the copies beside the old files.
+Meanwhile the cluster refused a quarter of all queries, most of them at that node, and 51 to 84% were good. The feed was whole again 30 s after the node's start. Two nodes cannot carry 3.5 x, so the refusals are to be expected, but the stall is not: **a disk that is over half full can keep a returning node from catching up.**
+
 ## With one of three dead
 
 This is 71d3e3a0 at 2.5 x, with 19 minutes stored. The leader was killed, and started four minutes later. Of 156 checked answers, 155 were exact and one within bounds.
