@@ -155,6 +155,22 @@ public final class QueryGate {
     }
   }
 
+  /** The same for a query that has waited in front of this gate, however short the line is. */
+  public boolean refusesIfFlooding(Asker asker) {
+    if (!overloaded) {
+      return false;
+    }
+    synchronized (this) {
+      if (tokens.find(asker.token()) instanceof TokenLine token
+          && token.datasets.find(asker.dataset()) instanceof DatasetLine dataset
+          && dataset.floods) {
+        token.overload.onRefused(loop.nanoTime());
+        return true;
+      }
+      return false;
+    }
+  }
+
   /** Counts the queries that are getting their cut, and may then enter. */
   public void expect(int change) {
     expected.addAndGet(change);

@@ -105,8 +105,7 @@ public final class QueryGateway {
   }
 
   static Refusal tooManyQueries() {
-    return new Refusal(
-        Reason.OVERLOADED, "queries are arriving faster than the cluster can answer them");
+    return new Refusal(Reason.OVERLOADED, Service.TOO_MANY_QUERIES);
   }
 
   public void onResults(NodeId from, Results results) {

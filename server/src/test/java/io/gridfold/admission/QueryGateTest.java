@@ -243,6 +243,23 @@ class QueryGateTest {
     assertEquals(4_500 - 4_096, client.refused);
   }
 
+  @Test
+  void onlyAFloodIsRefusedInFrontOfTheGateAndThatKeepsItsOverloadOn() {
+    var other = new Client("b", "speed", MILLIS);
+    client.offer(500, 1);
+    assertFalse(gate.refusesIfFlooding(client.asker));
+    other.plan(100, 3);
+    client.offer(3_000, 3);
+    for (int i = 0; i < 30; i++) {
+      assertTrue(gate.refusesIfFlooding(client.asker));
+      assertFalse(gate.refusesIfFlooding(other.asker));
+      assertFalse(gate.refusesIfFlooding(Asker.of("a", "fuel")));
+      pass(0.1);
+    }
+    pass(1);
+    assertFalse(gate.refusesIfFlooding(client.asker));
+  }
+
   /** A crowd has come to a tile without an index, and a peer passes its queries on. */
   @Test
   void searchesThatTurnSlowForAMomentTurnNoneAway() {

@@ -400,7 +400,8 @@ final class Exchange {
     connection.countBuffers();
   }
 
-  private void fail(Throwable failure) {
+  /** Refuses the request, as a step that throws does. */
+  public void fail(Throwable failure) {
     HttpError error = kept.errorFor(failure);
     if (replied) {
       breakOff();

@@ -5,6 +5,7 @@ import io.gridfold.env.FaultLog;
 import io.gridfold.input.text.BadInputException;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** A refusal as the client sees it: a status, a code and a message that names the cause. */
@@ -48,6 +49,7 @@ public final class HttpError extends RuntimeException {
 
   public final Code code;
   private final long line;
+  private volatile byte @Nullable [] json;
 
   public HttpError(Code code, String message) {
     this(code, message, 0);
@@ -111,8 +113,14 @@ public final class HttpError extends RuntimeException {
         : failure;
   }
 
+  /** It is printed once, since a flood may share one refusal. */
   public byte[] toJson() {
-    return Json.object(this::writeMember);
+    byte[] text = json;
+    if (text == null) {
+      text = Json.object(this::writeMember);
+      json = text;
+    }
+    return text;
   }
 
   /** Writes the member {@code error} of a reply. */
