@@ -27,6 +27,15 @@ All 2,464 worlds were equal, in 776 tests of 130 classes out of 137. Only the fi
 A seeded test repeats on one commit, but any change that moves an event deals all seeds anew. A test of 14 seeds for a promise that fails in 1% of them then fails after one change in ten.
 That happened to `DistantMachineTest`. The cure is to run a thousand seeds and mend the cause, as for [a batch that left too late](bugs/a-batch-left-a-distant-writer-too-late.md), and not to choose other seeds.
 
+## A start cache that was not made
+
+`StartCacheIT` failed once with "could not make a start cache", and its folder went with the log that said why. It now prints that log.
+
+- **The first guess was a race for ports.** The stand-in asked for free ports, let them go, and bound them later, while its own HTTP listeners asked for any port. By arithmetic that hits about one training in a thousand. `HeldPorts` now keeps them bound, without listening, until the nodes do.
+- **The likelier cause is the training's low priority.** It was stopped for 12 s after every 3 or 6 s, as a busy machine would. One run of two failed with that message: the first TLS handshake had timed out, and only the later clients dialled again. By reading, a 408 did the same, and so did a founding that was repeated after its 503 and then refused as a second one. All three are now waited out.
+
+The same faults ended a real node's warm-up early, with a warning.
+
 ## What is left
 
 - **`ChaosIT`** takes about 62 s, and the tests give any command 120 s before they call it hung. On seven cores that it shared with much else, it was still going at 120 s. It took 72 s in a full run at a load of over 100.

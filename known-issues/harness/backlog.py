@@ -1,4 +1,4 @@
-"""The brief's merge lag: folding stops for 30 s of the full feed.
+"""Merge lag: folding stops for 30 s of the full feed.
 
 A checkpoint would fold the rows that it saves, so these nodes put theirs off, and have room for all 12 million.
 """

@@ -109,10 +109,6 @@ final class DiskWork {
     return closed;
   }
 
-  boolean isClosing() {
-    return closing;
-  }
-
   private boolean step() {
     try {
       return DamagedFileException.whileMapped(this::takeMostUrgent);

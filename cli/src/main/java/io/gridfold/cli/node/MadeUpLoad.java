@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSocketFactory;
@@ -33,6 +34,9 @@ final class MadeUpLoad {
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
+  /** The statuses that a busy machine causes. */
+  private static final Set<Integer> PASSING = Set.of(408, 429, 503);
+
   /** Those that have succeeded. */
   final AtomicInteger writes = new AtomicInteger();
 
@@ -53,13 +57,10 @@ final class MadeUpLoad {
   private boolean found() throws IOException, InterruptedException {
     List<Integer> ports = standIn.start();
     SSLSocketFactory tls = standIn.security == null ? null : trustingTls();
-    try (var client = new MadeUpClient(ports.getFirst(), tls, standIn.token)) {
-      var founding = new Request("/v1/bootstrap?replace=any", "application/json", "");
-      while (!succeeds(client, founding)) {}
-      for (int seed = 0; seed < 2; seed++) {
-        Request first = new MadeUpRequests(seed, () -> 0).write();
-        while (!succeeds(client, first)) {}
-      }
+    var founding = new Request("/v1/bootstrap?replace=any", "application/json", "");
+    insist(ports.getFirst(), tls, standIn.token, founding);
+    for (int seed = 0; seed < 2; seed++) {
+      insist(ports.getFirst(), tls, standIn.token, new MadeUpRequests(seed, () -> 0).write());
     }
     for (int i = 0; i < WRITERS + READERS; i++) {
       var requests =
@@ -72,6 +73,24 @@ final class MadeUpLoad {
               : () -> repeat(port, tls, requests::read, reads, Duration.ZERO));
     }
     return true;
+  }
+
+  /**
+   * Sends a request until its reply is final. On a busy machine these threads wait so long for a
+   * core that the stand-in times out or hangs up, and then refuses a repeated founding.
+   */
+  static void insist(int port, @Nullable SSLSocketFactory tls, String token, Request request)
+      throws InterruptedException {
+    while (true) {
+      try (var client = new MadeUpClient(port, tls, token)) {
+        if (!PASSING.contains(client.send(request))) {
+          return;
+        }
+      } catch (IOException closed) {
+        // Another connection follows.
+      }
+      Thread.sleep(RETRY_PAUSE);
+    }
   }
 
   /** It dials only ports that this process holds, and has no secret but the stand-in's token. */
@@ -109,7 +128,7 @@ final class MadeUpLoad {
   private static boolean succeeds(MadeUpClient client, Request request)
       throws IOException, InterruptedException {
     int status = client.send(request);
-    if (status == 429 || status == HttpURLConnection.HTTP_UNAVAILABLE) {
+    if (PASSING.contains(status)) {
       Thread.sleep(RETRY_PAUSE);
       return false;
     }

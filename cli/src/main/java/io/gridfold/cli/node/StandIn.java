@@ -21,8 +21,6 @@ import io.gridfold.runtime.transport.PeerTls;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -86,8 +84,16 @@ final class StandIn {
 
   /** Call it on one of the stand-in's threads. It gives the nodes' ports for clients. */
   List<Integer> start() throws IOException {
-    List<String> addresses =
-        freePorts(NODES).stream().map(port -> new HostPort(HOST, port).toString()).toList();
+    try (var held = new HeldPorts()) {
+      var addresses = new ArrayList<String>();
+      while (addresses.size() < NODES) {
+        addresses.add(new HostPort(HOST, held.take()).toString());
+      }
+      return start(addresses);
+    }
+  }
+
+  private List<Integer> start(List<String> addresses) throws IOException {
     var founders = new HashMap<NodeId, String>();
     for (int node = 0; node < FOUNDERS; node++) {
       founders.put(name(node), addresses.get(node));
@@ -105,17 +111,6 @@ final class StandIn {
 
   private static NodeId name(int node) {
     return new NodeId("stand-in-" + node);
-  }
-
-  static List<Integer> freePorts(int count) throws IOException {
-    if (count == 0) {
-      return new ArrayList<>();
-    }
-    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
-      List<Integer> ports = freePorts(count - 1);
-      ports.add(socket.getLocalPort());
-      return ports;
-    }
   }
 
   private int start(NodeId self, String address, Contacts contacts) throws IOException {

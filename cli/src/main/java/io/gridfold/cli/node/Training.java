@@ -7,7 +7,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import picocli.CommandLine;
 
 /**
@@ -27,8 +26,9 @@ public final class Training {
   /** It halts, since the node's threads go on, and its shutdown hook would report success. */
   public static void main(String[] arguments) {
     int status = 1;
-    try (var seed = new ServerSocket(0, 1, InetAddress.ofLiteral(StandIn.HOST))) {
-      startNode(seed);
+    try (var seed = new ServerSocket(0, 1, InetAddress.ofLiteral(StandIn.HOST));
+        var ports = new HeldPorts()) {
+      startNode(seed, ports);
       var security = new Secrets(SECRETS, NODE, Meters.NONE).forStandIn();
       status = WarmUp.run(Path.of(""), security, PATIENCE) ? 0 : 1;
     } catch (IOException | InterruptedException e) {
@@ -39,11 +39,10 @@ public final class Training {
   }
 
   /** Its seed never answers. A lone node would need a voucher. */
-  private static void startNode(ServerSocket seed) throws IOException {
-    List<Integer> ports = StandIn.freePorts(2);
+  private static void startNode(ServerSocket seed, HeldPorts ports) throws IOException {
     String line =
         "--name=a --dir=a --security=%s --port=%s --peer-port=%s --seed=%s:%s --warm-up=off"
-            .formatted(SECRETS, ports.get(0), ports.get(1), StandIn.HOST, seed.getLocalPort());
+            .formatted(SECRETS, ports.take(), ports.take(), StandIn.HOST, seed.getLocalPort());
     var command = new CommandLine(new NodeCommand());
     Thread.ofPlatform()
         .start(() -> Runtime.getRuntime().halt(command.execute(line.split(" ", -1))));

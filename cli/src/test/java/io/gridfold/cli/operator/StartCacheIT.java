@@ -54,6 +54,8 @@ class StartCacheIT {
       Thread.sleep(200);
     }
     assertEquals(1, trainers.size(), log(0) + log(1));
+    Path failure = caches.resolve("prepare.log");
+    assertEquals("", Files.exists(failure) ? Files.readString(failure) : "");
     assertEquals(1, files().size(), files() + log(0) + log(1));
     killAll();
 
