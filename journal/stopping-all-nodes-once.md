@@ -21,4 +21,6 @@ Several known losses had "or a node still runs 0.5.0" among their causes. The ne
 | an older cluster | replies have `Gridfold-Protocol`, and a command checks it in its first survey | My first plan put it on `/readyz` alone. But a refusal there, such as a 429, does not pass through that endpoint, and would have passed for an older node |
 | an older command | `OlderCommands` refuses an older `User-Agent` on the paths and types that only commands use | Refusing the agent everywhere: the commands of 0.5.1 send the very bytes of its Java client, which must go on working |
 
+The first form missed `import` and `ingest` before 0.5.1, whose writes have no type of their own, so [an old bug came back](bugs/older-ingest-drops-tags.md). Those are refused only where they would drop a tag, and `backup` before 0.4.0 not at all, since it cannot be told from any other download.
+
 So `status`, `query`, `export`, `drain`, `delete` and `retention` of 0.5.1 still run. The nodes hold their deletions to the new rule, but they do not void one that is in doubt.

@@ -14,6 +14,7 @@ def trial() -> Verdict:
     node.store("speed", aged(1000, 5))
     command(node, "backup", "--to", repository)
     copies = stop_and_copy(node)
+    node.options = ["--stay-alone"]
     start(node)
     node.store("speed", aged(100, 3))
     command(node, "backup", "--to", repository)

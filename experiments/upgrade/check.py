@@ -84,7 +84,7 @@ def cluster(launcher: str, data: str) -> Iterator[None]:
     nodes = [start(launcher, data, i) for i in range(3)]
     try:
         if is_new and knows(launcher, "", "bootstrap"):
-            must(0, "POST", "/v1/bootstrap?replace=any")
+            must(0, "POST", "/v1/bootstrap" + "?replace=any" * knows(launcher, "bootstrap", "--replace"))
         for i in range(3):
             must(i, "GET", "/readyz")
         yield
@@ -207,8 +207,8 @@ with tempfile.TemporaryDirectory() as name:
             time.sleep(options.seconds)
             feeding.close()
             compare("upgraded under the feed", sent)
-            print("The old backup command says:", command(old, "backup", folder / "refused", status=1).strip())
             if has_repositories:
+                print("The old backup command says:", command(old, "backup", folder / "refused", status=1).strip())
                 subprocess.run(["cp", "-a", repository, folder / "continued"], check=True)
                 command(new, "backup", "--to", folder / "continued")
     with cluster(new, "live"):

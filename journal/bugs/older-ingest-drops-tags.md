@@ -11,4 +11,6 @@ spelt as the commands spell it, and lacks a declared tag's column. An older comm
 
 **Cost.** A program with an older Java client that sends just such CSV must upgrade, or add empty columns.
 
-**Tests.** `KeptTagsIT.anOlderCommandThatKnowsTooFewTagsIsRefused`, seen to fail without the fix.
+**It came back** while 0.6.0 was made. The rule and its test went, since nodes now refuse older commands. But that refusal knew only the types of 0.5.1's writes. The find's own script showed it.
+
+**Tests.** `OlderCommandsTest.thoseWithNoTypeOfTheirOwnDropNoTag`, seen to fail without the fix.

@@ -1,31 +1,61 @@
 package io.gridfold.http.exchange;
 
 import io.gridfold.http.text.HttpError;
+import io.gridfold.input.export.ExportStart;
 import io.gridfold.input.text.StoredReadings;
 import io.gridfold.input.text.WrittenFor;
+import io.gridfold.reading.Tag;
+import io.gridfold.reading.Tags;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Refuses the commands of releases before 0.6.0 that move readings, since they lack the rules that
  * keep those whole. They are built on their release's Java client, which stays welcome, so they are
  * known by the paths and the types that only commands use.
  */
-final class OlderCommands {
+public final class OlderCommands {
   private OlderCommands() {}
 
   static void refuse(HttpHeaders request, Route route) {
     if (isOlderClient(request) && (isForBackups(route) || isCommandsWrite(request))) {
-      throw HttpError.badRequest(
-          "this command is from a release before 0.6.0; run it with the cluster's release");
+      throw refusal();
     }
   }
 
-  /** The client of 0.5.1 gave no version, and earlier ones gave the JDK's name. */
+  /**
+   * Before 0.5.1, {@code import} and {@code ingest} had no type of their own. They spell their rows
+   * as an export does, and leave out the tags that they do not know.
+   */
+  public static void refuseLackOfTags(HttpHeaders request, Tags declared, byte[] body, int length) {
+    if (!declared.isEmpty()
+        && isClientBefore051(request)
+        && "text/csv".equals(request.get(HttpHeaderNames.CONTENT_TYPE))) {
+      byte[] head = Arrays.copyOf(body, Math.min(length, ExportStart.BYTES));
+      List<String> keys = declared.list().stream().map(Tag::key).toList();
+      List<String> sent = ExportStart.tags(head);
+      if (ExportStart.isCsv(head) && sent.size() < keys.size() && keys.containsAll(sent)) {
+        throw refusal();
+      }
+    }
+  }
+
+  private static HttpError refusal() {
+    return HttpError.badRequest(
+        "this command is from a release before 0.6.0; run it with the cluster's release");
+  }
+
+  /** The client of 0.5.1 gave no version. */
   private static boolean isOlderClient(HttpHeaders request) {
-    String agent = request.get(HttpHeaderNames.USER_AGENT, "");
-    return agent.equals("gridfold-client")
-        || (agent.startsWith("Java-http-client/") && request.contains(ClusterHeader.NAME));
+    return "gridfold-client".equals(request.get(HttpHeaderNames.USER_AGENT))
+        || isClientBefore051(request);
+  }
+
+  private static boolean isClientBefore051(HttpHeaders request) {
+    return request.get(HttpHeaderNames.USER_AGENT, "").startsWith("Java-http-client/")
+        && request.contains(ClusterHeader.NAME);
   }
 
   private static boolean isForBackups(Route route) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.gridfold.http.TestNode;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +46,32 @@ class OlderCommandsTest {
 
       send(node, agent, write, "text/csv; charset=utf-8").ok();
       send(node, agent, "GET " + SPEED + "/aggregate", "").ok();
+    }
+  }
+
+  @Test
+  void thoseWithNoTypeOfTheirOwnDropNoTag() {
+    try (var node = new TestNode()) {
+      node.send("PUT", SPEED + "/tags", "{\"class\": [\"bus\"]}").ok();
+      String bare = HEADER + "bus-4,2027-01-05T07:00:00.000Z,48.1,11.5,31\n";
+      String tagged = bare.replace("value", "value,class").replace(",31", ",31,bus");
+      BiFunction<String, String, TestNode.Reply> write =
+          (agent, rows) ->
+              node.send(
+                  "POST",
+                  SPEED + "/readings",
+                  rows,
+                  "User-Agent",
+                  agent,
+                  "Gridfold-Cluster",
+                  node.service.clusterId,
+                  "Content-Type",
+                  "text/csv");
+      write.apply("Java-http-client/25", bare).refused(400, REFUSAL);
+      assertEquals(0, node.service.readings.get("speed").size());
+
+      write.apply("Java-http-client/25", tagged).ok();
+      write.apply("gridfold-client", bare).ok();
     }
   }
 
