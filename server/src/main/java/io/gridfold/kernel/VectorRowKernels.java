@@ -3,6 +3,7 @@ package io.gridfold.kernel;
 import static io.gridfold.kernel.Species.INTS;
 import static io.gridfold.kernel.Species.LONGS;
 
+import java.util.stream.LongStream;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
@@ -18,6 +19,12 @@ final class VectorRowKernels implements RowKernels {
 
   /** Processors with narrower vectors lack {@code compress}, and Java's stand-in is very slow. */
   private static final boolean COMPRESSES = LONGS.vectorBitSize() >= 256;
+
+  /** With this bit flipped on both sides, a signed comparison is an unsigned one. */
+  private static final int SIGN = Integer.MIN_VALUE;
+
+  /** Each row's bit in its word of marks. */
+  private static final long[] BITS = LongStream.range(0, Long.SIZE).map(row -> 1L << row).toArray();
 
   @Override
   public void markBelow(int[] fields, int from, int rows, int limit, long[] marks) {
@@ -50,41 +57,47 @@ final class VectorRowKernels implements RowKernels {
       int east,
       int north,
       long[] marks) {
+    IntVector wests = IntVector.broadcast(INTS, west ^ SIGN);
+    IntVector souths = IntVector.broadcast(INTS, south ^ SIGN);
+    IntVector widths = IntVector.broadcast(INTS, (east - west) ^ SIGN);
+    IntVector heights = IntVector.broadcast(INTS, (north - south) ^ SIGN);
+    long all = west <= east && south <= north ? -1 : 0;
     long left = 0;
     for (int word = 0; word < words; word++) {
-      long inside = 0;
+      long outside = 0;
       for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
         IntVector lon = IntVector.fromArray(INTS, lons, from + Long.SIZE * word + lane);
         IntVector lat = IntVector.fromArray(INTS, lats, from + Long.SIZE * word + lane);
-        inside |=
-            lon.compare(VectorOperators.GE, west)
-                    .and(lon.compare(VectorOperators.LE, east))
-                    .and(lat.compare(VectorOperators.GE, south))
-                    .and(lat.compare(VectorOperators.LE, north))
-                    .toLong()
-                << lane;
+        outside |= widths.lt(lon.sub(wests)).or(heights.lt(lat.sub(souths))).toLong() << lane;
       }
-      marks[word] &= inside;
+      marks[word] &= all & ~outside;
       left |= marks[word];
     }
     return left != 0;
   }
 
+  /** It reads each word's rows up to its last mark, since a small region holds few of a tail's. */
   @Override
   public void total(long[] values, int from, int rows, long[] marks, long[] totals) {
-    LongVector sums = LongVector.zero(LONGS);
-    LongVector highs = sums;
-    LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
-    LongVector maxes = LongVector.broadcast(LONGS, Long.MIN_VALUE);
-    for (int row = nextMarked(marks, 0, rows);
-        row < rows;
-        row = nextMarked(marks, row + LONGS.length(), rows)) {
-      VectorMask<Long> in = VectorMask.fromLong(LONGS, marks[row >>> 6] >>> row);
-      LongVector value = LongVector.fromArray(LONGS, values, from + row);
-      sums = sums.add(value, in);
-      highs = highs.add(value.lanewise(VectorOperators.ASHR, 32), in);
-      mins = mins.lanewise(VectorOperators.MIN, value, in);
-      maxes = maxes.lanewise(VectorOperators.MAX, value, in);
+    LongVector none = LongVector.zero(LONGS);
+    LongVector most = LongVector.broadcast(LONGS, Long.MAX_VALUE);
+    LongVector least = LongVector.broadcast(LONGS, Long.MIN_VALUE);
+    LongVector sums = none;
+    LongVector highs = none;
+    LongVector mins = most;
+    LongVector maxes = least;
+    for (int first = 0; first < rows; first += Long.SIZE) {
+      LongVector word = LongVector.broadcast(LONGS, marks[first >>> 6]);
+      int end = Long.SIZE - Long.numberOfLeadingZeros(marks[first >>> 6]);
+      for (int lane = 0; lane < end; lane += LONGS.length()) {
+        VectorMask<Long> out = word.and(LongVector.fromArray(LONGS, BITS, lane)).eq(none);
+        LongVector value = LongVector.fromArray(LONGS, values, from + first + lane);
+        LongVector taken = value.blend(none, out);
+        sums = sums.add(taken);
+        highs = highs.add(taken.lanewise(VectorOperators.ASHR, 32));
+        mins = mins.min(value.blend(most, out));
+        maxes = maxes.max(value.blend(least, out));
+      }
     }
     // AVX2 cannot reduce longs to an extreme, and the stand-in for that allocates.
     for (long step = 1; step < LONGS.length(); step *= 2) {
@@ -97,15 +110,6 @@ final class VectorRowKernels implements RowKernels {
     totals[1] = highs.reduceLanes(VectorOperators.ADD);
     totals[2] = mins.lane(0);
     totals[3] = maxes.lane(0);
-  }
-
-  /** Passes over words with no mark, since a small region holds few of a tail's rows. */
-  private static int nextMarked(long[] marks, int from, int rows) {
-    int row = from;
-    while (row < rows && marks[row >>> 6] == 0) {
-      row += Long.SIZE;
-    }
-    return row;
   }
 
   @Override
