@@ -6,7 +6,7 @@ import io.gridfold.hot.search.SearchScratch;
 import io.gridfold.hot.slab.BuildScratch;
 import io.gridfold.hot.slab.Columns;
 import io.gridfold.hot.slab.HotShape;
-import io.gridfold.hot.slab.SensorIds;
+import io.gridfold.cell.SensorTable;
 import io.gridfold.hot.slab.Slab;
 import io.gridfold.hot.slab.SlabWriter;
 import io.gridfold.hot.slab.Splits;
@@ -31,7 +31,6 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -60,8 +59,7 @@ public final class SlabBench {
   final Box tile;
   final HotShape shape = HotShape.of(HotShape.MOST_BIN_ROWS, 1L << 30);
   final Epochs readers = new Epochs(new BlockPool(2L << 30));
-  final Map<Long, Integer> codes = new HashMap<>();
-  final RowsBuilder ids = new RowsBuilder(0);
+  final SensorTable table = new SensorTable();
   final List<Reading> kept = new ArrayList<>();
   final Random random = new Random(1);
   SlabWriter writer;
@@ -103,7 +101,7 @@ public final class SlabBench {
     }
     writer.finish();
     System.out.printf("%d rows, %d sensors, %d leaves; closing bins %.1f ns a row; memory %.2f bytes%n",
-        writer.rows(), codes.size(), writer.slab().splits.leaves(), each(addNanos), each(stored.poolBytes()));
+        writer.rows(), table.remembered(), writer.slab().splits.leaves(), each(addNanos), each(stored.poolBytes()));
     reportFiles();
   }
 
@@ -133,17 +131,17 @@ public final class SlabBench {
       bin.lats[bin.size] = row.latE7();
       bin.times[bin.size] = row.timeMillis();
       bin.values[bin.size] = row.valueE6();
-      bin.sensors[bin.size++] = codes.computeIfAbsent(row.sensor(), _ -> ids.add(id(row), 0, 0, 0, 0).size() - 1);
+      Rows one = new RowsBuilder(1).add(id(row), 0, 0, 0, 0).build();
+      bin.sensors[bin.size++] = table.number(one.sensorBytes(), one.sensorOffsets(), new int[1], 1)[0];
     }
     random.ints(BATCH, 0, rows.size()).forEach(i -> kept.add(rows.get(i)));
     splits.route(bin, splits.depth);
     addNanos += timed(() -> {
-      if (!writer.add(bin, BuildScratch.get())) {
+      if (!writer.add(bin, table, BuildScratch.get())) {
         throw new IllegalStateException("the slab ended early; try -DvalueBits");
       }
     });
-    Rows all = ids.build();
-    stored.version(new SensorIds(all.size(), all.sensorOffsets(), all.sensorBytes()));
+    stored.newVersion();
   }
 
   SlabFile write(SlabFile.Draft draft) {

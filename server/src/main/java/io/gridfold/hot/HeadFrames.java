@@ -1,15 +1,16 @@
 package io.gridfold.hot;
 
+import io.gridfold.cell.SensorIds;
 import io.gridfold.env.Turn;
 import io.gridfold.hot.head.Head;
 import io.gridfold.hot.memory.Memory;
 import io.gridfold.hot.slab.Columns;
-import io.gridfold.hot.slab.SensorIds;
 import io.gridfold.kernel.Packed;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -43,8 +44,11 @@ public final class HeadFrames {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, Memory.ORDER);
 
+  /** A frame of ids. Each is the text from one offset up to the next. */
+  private record Ids(int[] offsets, byte[] text) {}
+
   /** The frames of ids that have been read, by their numbers. */
-  private final Map<Integer, SensorIds> ids = new HashMap<>();
+  private final Map<Integer, Ids> ids = new HashMap<>();
 
   private byte[] body = {};
   private int at;
@@ -63,16 +67,17 @@ public final class HeadFrames {
     Head.View head = hot.head.head();
     int most = Math.min(MOST_COUNT, head.rows());
     body = new byte[Memory.LINE_BYTES + (most + 1) * (1 + Rows.MAX_SENSOR_BYTES)];
-    long[] used = new long[Math.ceilDiv(hot.head.ids().size(), Long.SIZE)];
+    int firstCode = hot.head.ids().firstCode();
+    long[] used = new long[Math.ceilDiv(hot.head.ids().endCode() - firstCode, Long.SIZE)];
     int[] codes = head.columns().sensors;
     for (int part = 0; part < head.partCount(); part++) {
       for (int row = head.start(part), end = head.end(part); row < end; row++) {
-        used[codes[row] >> 6] |= 1L << codes[row];
+        used[(codes[row] - firstCode) >> 6] |= 1L << (codes[row] - firstCode);
       }
       Turn.giveWay();
     }
     writeIds(hot.head.ids(), used, new int[most], out);
-    writeRows(head, used, new long[TAGS + 1][most], out);
+    writeRows(head, firstCode, used, new long[TAGS + 1][most], out);
   }
 
   private void writeIds(SensorIds all, long[] used, int[] codes, ObjIntConsumer<byte[]> out) {
@@ -85,7 +90,7 @@ public final class HeadFrames {
           out.accept(body, at);
           count = 0;
         }
-        codes[count++] = Long.SIZE * word + Long.numberOfTrailingZeros(rest);
+        codes[count++] = all.firstCode() + Long.SIZE * word + Long.numberOfTrailingZeros(rest);
       }
     }
     putIds(all, codes, frames, count);
@@ -93,25 +98,15 @@ public final class HeadFrames {
   }
 
   private void putIds(SensorIds all, int[] codes, int frame, int count) {
-    int[] offsets = all.offsets();
     long[] lengths = new long[count];
-    for (int i = 0; i < count; i++) {
-      lengths[i] = (long) offsets[codes[i] + 1] - offsets[codes[i]];
-    }
+    Arrays.setAll(lengths, i -> all.length(codes[i]));
     begin(IDS, frame, count);
     putColumn(lengths, count);
-    for (int from = 0, until = 1; from < count; from = until++) {
-      while (until < count && codes[until] == codes[until - 1] + 1) {
-        until++;
-      }
-      int length = offsets[codes[until - 1] + 1] - offsets[codes[from]];
-      System.arraycopy(all.text(), offsets[codes[from]], body, at, length);
-      at += length;
-    }
+    at = all.copyAscending(codes, count, body, at);
   }
 
   private void writeRows(
-      Head.View head, long[] used, long[][] columns, ObjIntConsumer<byte[]> out) {
+      Head.View head, int firstCode, long[] used, long[][] columns, ObjIntConsumer<byte[]> out) {
     int[] usedBefore = new int[used.length];
     for (int word = 1; word < used.length; word++) {
       usedBefore[word] = usedBefore[word - 1] + Long.bitCount(used[word - 1]);
@@ -129,8 +124,8 @@ public final class HeadFrames {
         widen(head.columns(), row, some, columns, size);
       }
       for (int i = 0; i < count; i++) {
-        int word = (int) (codes[i] >> 6);
-        codes[i] = (long) usedBefore[word] + Long.bitCount(used[word] & ~(-1L << codes[i]));
+        int bit = (int) codes[i] - firstCode;
+        codes[i] = (long) usedBefore[bit >> 6] + Long.bitCount(used[bit >> 6] & ~(-1L << bit));
       }
       begin(ROWS, first / MOST_COUNT, count);
       for (long[] column : columns) {
@@ -197,7 +192,7 @@ public final class HeadFrames {
     for (int i = 0; i < count; i++) {
       offsets[i + 1] = offsets[i] + (int) lengths[i];
     }
-    ids.put((int) INT.get(body, 1), new SensorIds(count, offsets, body));
+    ids.put((int) INT.get(body, 1), new Ids(offsets, body));
   }
 
   private Rows readRows(int count) {
@@ -208,7 +203,7 @@ public final class HeadFrames {
     var rows = new RowsBuilder(count);
     for (int i = 0; i < count; i++) {
       int code = (int) columns[SENSORS][i];
-      if (ids.get(code / MOST_COUNT) instanceof SensorIds some) {
+      if (ids.get(code / MOST_COUNT) instanceof Ids some) {
         int from = some.offsets()[code % MOST_COUNT];
         rows.add(
             some.text(),

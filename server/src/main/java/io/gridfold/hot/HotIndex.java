@@ -110,7 +110,7 @@ public final class HotIndex {
   public HotVersion version() {
     HeadRows head = front == null ? HeadRows.NONE : front.head();
     return new HotVersion(
-        slabs.versions(head.ids()),
+        slabs.versions(),
         head,
         front == null ? Cuts.EVER : front.lastCut(),
         front != null,
@@ -291,14 +291,14 @@ public final class HotIndex {
   }
 
   private void report() {
-    long frontBytes = (front == null ? 0 : front.heapBytes()) + slabs.endedIdsBytes();
+    long frontBytes = front == null ? 0 : front.heapBytes();
     memory.report(
         this,
         new HotMemory.Use(
             slabs.sum(StoredSlab::poolBytes),
             slabs.sum(StoredSlab::heapBytes) + frontBytes,
             frontBytes,
-            slabs.sum(slab -> slab.files().isEmpty() ? slab.poolBytes() : slab.unsavedBytes()),
+            slabs.sum(StoredSlab::undroppableBytes),
             droppable(),
             slabs.nextLoad(wantedMillis()) instanceof SlabLoad load
                 ? new HotMemory.Missing(rank, load.bytes())

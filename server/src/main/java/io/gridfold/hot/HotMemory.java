@@ -26,7 +26,7 @@ public final class HotMemory {
   /**
    * What an index takes and needs.
    *
-   * @param frontBytes the part of the heap that its head and its tables of sensors take
+   * @param frontBytes the part of the heap that its head and its table of sensors take
    * @param unsavedBytes the part of the pool that only a checkpoint can make droppable
    * @param droppable the oldest bins that it could drop, if there are any
    * @param missing the next bins that it would load, if queries have lately asked for any
@@ -253,6 +253,18 @@ public final class HotMemory {
    */
   synchronized boolean mustCloseEarly(HotIndex index) {
     return areFrontsOver() && hasMuchOfTheFronts(index);
+  }
+
+  /** The heap in which the fronts may yet remember sensors. The rest is for their heads to vary. */
+  synchronized long roomForSensors() {
+    return mostHeapBytes / 8 * 5 - frontBytes;
+  }
+
+  /**
+   * A slab ends at so many codes. Joining it, or rewriting it, takes eight bytes of heap for each.
+   */
+  int mostCodes() {
+    return (int) Math.min(mostHeapBytes / 64, 1 << 23);
   }
 
   /** Closing early has not been enough. */

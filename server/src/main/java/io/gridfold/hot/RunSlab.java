@@ -171,9 +171,8 @@ final class RunSlab {
     sort.again(all.sensors, all.size, 0, HotShape.bits(HotShape.MOST_SLAB_BINS));
     for (int bin = firstBin, from = 0; bin < endBin; from += binRows[bin++]) {
       Columns own = gather(all, sort.order, from, binRows[bin], scratch.second);
-      writer.write(own, writer.cellRows(own), scratch);
+      writer.write(own, writer.cellRows(own), null, scratch);
     }
-    writer.sensors.drop(firstBin, endBin);
   }
 
   private static void append(LeafRows leaf, long from, long until, Columns to) {

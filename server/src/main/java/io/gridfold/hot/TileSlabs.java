@@ -2,7 +2,6 @@ package io.gridfold.hot;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.OutdatedException;
-import io.gridfold.hot.slab.SensorIds;
 import io.gridfold.hot.stored.SlabLoad;
 import io.gridfold.hot.stored.StoredSlab;
 import io.gridfold.reading.Box;
@@ -43,27 +42,10 @@ final class TileSlabs {
     all.sort(Comparator.comparingLong(each -> each.stored.fromMillis()));
   }
 
-  /** The open slab, if there is one, names its sensors by these ids. */
-  List<TileSlab.At> versions(SensorIds ids) {
+  List<TileSlab.At> versions() {
     return all.stream()
-        .map(slab ->
-            new TileSlab.At(
-                slab,
-                slab.finished ? slab.stored.version() : slab.stored.version(ids),
-                slab.cuts,
-                slab.finished))
+        .map(slab -> new TileSlab.At(slab, slab.stored.newVersion(), slab.cuts, slab.finished))
         .toList();
-  }
-
-  /**
-   * The heap of the tables of sensors that no front has any more, and that unsaved bins still need.
-   */
-  long endedIdsBytes() {
-    long bytes = 0;
-    for (TileSlab slab : all) {
-      bytes += slab.finished ? slab.stored.version().ids.heapBytes() : 0;
-    }
-    return bytes;
   }
 
   long sum(ToLongFunction<StoredSlab> measure) {

@@ -24,8 +24,8 @@ final class SensorsBenchmark {
       byte[] id = "WVW%014d".formatted(i * 7_919L).getBytes(StandardCharsets.US_ASCII);
       System.arraycopy(id, 0, ids, i * ID_BYTES, ID_BYTES);
     }
-    var tables = new Sensors[TILES];
-    Arrays.setAll(tables, _ -> Sensors.expecting(0, 0));
+    var tables = new SensorTable[TILES];
+    Arrays.setAll(tables, _ -> new SensorTable());
     int[] order = IntStream.range(0, sensors).toArray();
     for (int round = 0; round < 10; round++) {
       boolean shuffled = round >= 4;
@@ -40,9 +40,10 @@ final class SensorsBenchmark {
     }
   }
 
-  private static double time(Sensors[] tables, byte[] ids, int[] order) {
+  private static double time(SensorTable[] tables, byte[] ids, int[] order) {
     byte[] text = new byte[ROWS_A_TURN * ID_BYTES];
     int[] starts = IntStream.rangeClosed(0, ROWS_A_TURN).map(i -> i * ID_BYTES).toArray();
+    int[] listed = new int[SensorTable.BATCH];
     long nanos = 0;
     for (int first = 0; first < order.length; first += ROWS_A_TURN) {
       int rows = Math.min(ROWS_A_TURN, order.length - first);
@@ -50,9 +51,11 @@ final class SensorsBenchmark {
         System.arraycopy(ids, order[first + i] * ID_BYTES, text, i * ID_BYTES, ID_BYTES);
       }
       long began = System.nanoTime();
-      for (Sensors table : tables) {
-        for (int from = 0; from < rows; from += Sensors.BATCH) {
-          var _ = table.number(text, starts, from, Math.min(rows, from + Sensors.BATCH));
+      for (SensorTable table : tables) {
+        for (int from = 0; from < rows; from += listed.length) {
+          int base = from;
+          Arrays.setAll(listed, i -> base + i);
+          var _ = table.number(text, starts, listed, Math.min(rows - from, listed.length));
         }
       }
       nanos += System.nanoTime() - began;

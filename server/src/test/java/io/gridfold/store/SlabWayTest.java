@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.HeapArrays;
 import io.gridfold.env.Loss;
 import io.gridfold.env.OutdatedException;
 import io.gridfold.hot.HotVersion;
@@ -13,6 +14,8 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Scan;
+import io.gridfold.reading.Selection;
+import io.gridfold.reading.SensorSet;
 import io.gridfold.reading.StoredRows;
 import io.gridfold.store.LiveFeed.Habit;
 import java.util.ArrayList;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -270,25 +274,59 @@ class SlabWayTest {
     rig.verify();
   }
 
-  /** The heap's share is 1 MiB, and their text is 4. */
+  /** The heap's share is 1 MiB, and their text is 4. There is no checkpoint. */
   @Test
   void idsThatNeverRepeatStayWithinTheHeap() {
-    rig =
-        new Rig(
-            new StoreSettings(256, 1_024, 1_024, 1 << 16, 1 << 16, FOR_EVER, 0, PLENTY),
-            Feed.Kind.TRAFFIC,
-            1);
+    startWithLittleHeap(PLENTY);
     for (int from = 0; from < 64_000; from += 500) {
-      rig.add(
-          IntStream.range(from, from + 500)
-              .mapToObj(i -> new Reading("%064d".formatted(i), i, i % 997, i % 991, 1))
-              .toList());
-      rig.settle();
-      // With no checkpoint, every id that the index has taken is still on the heap.
-      assertTrue(64 * hot().rows() <= 1 << 20, hot().rows() + " ids");
+      addAtTimes(from, 500, "%064d"::formatted);
+      var reachable = new HeapArrays();
+      hot().addTo(reachable);
+      assertTrue(reachable.bytesBeyond(new HeapArrays()) <= 1 << 20);
       assertTrue(((NodeStores) rig.stores).hotMemory.heapBytes() <= 1 << 20);
     }
+    assertTrue(hot().rows() > 63_000, "the front has ended");
     rig.verify();
+  }
+
+  /** The smaller pool is often full as a bin closes. */
+  @ParameterizedTest
+  @ValueSource(longs = {PLENTY, 300_000})
+  void moreSensorsThanTheHeapCanRememberKeepTheirIds(long hotBytes) {
+    startWithLittleHeap(hotBytes);
+    for (int from = 0; from < 90_000; from += 500) {
+      addAtTimes(from, 500, time -> time % 30_011 + "é".repeat(time % 30_011 % 30));
+      if (from % 7_000 == 6_500) {
+        rig.checkpoint();
+      }
+    }
+    Set<Reading> ofOne =
+        Set.copyOf(rig.held.stream().filter(one -> one.sensor().equals("30000")).toList());
+    var cursor =
+        rig.store.current().scan(Box.ALL, Selection.ALL.ofSensors(SensorSet.of(List.of("30000"))));
+    var found = new HashSet<Reading>();
+    while (cursor.next(100) instanceof Rows page) {
+      IntStream.range(0, page.size()).forEach(row -> found.add(Reading.of(page, row)));
+    }
+    assertEquals(ofOne, found);
+    rig.add(List.copyOf(rig.held));
+    rig.verify();
+    rig.checkpoint();
+    reopen();
+    rig.verify();
+  }
+
+  private void startWithLittleHeap(long hotBytes) {
+    var settings = new StoreSettings(256, 1_024, 1_024, 1 << 16, 1 << 16, FOR_EVER, 0, hotBytes);
+    rig = new Rig(settings, Feed.Kind.TRAFFIC, 1);
+  }
+
+  private void addAtTimes(int from, int count, IntFunction<String> sensor) {
+    rig.add(
+        IntStream.range(from, from + count)
+            .mapToObj(i -> new Reading(sensor.apply(i), i, i % 997, i % 991, 1))
+            .toList());
+    rig.settle();
   }
 
   @ParameterizedTest

@@ -5,9 +5,9 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Service;
+import io.gridfold.cell.SensorIds;
 import io.gridfold.cell.Tail;
 import io.gridfold.env.HeapShare;
-import io.gridfold.hot.slab.SensorIds;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Selection;
@@ -92,7 +92,8 @@ class HeldRowsTest {
       if (one instanceof Tail tail) {
         arrays.merge(tail.contents().timeMillis(), tail.memoryBytes(), Math::max);
       } else if (one instanceof SensorIds ids) {
-        arrays.put(ids.text(), (long) ids.text().length);
+        Arrays.stream(ids.pages())
+            .forEach(page -> arrays.put(page.text(), (long) page.text().length));
       } else if (one != null && seen.add(one)) {
         open.addAll(heldBy(one));
       }

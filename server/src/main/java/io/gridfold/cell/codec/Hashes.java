@@ -64,17 +64,22 @@ public final class Hashes {
   }
 
   private static long sensorTerms(byte[] bytes, int from, int length) {
-    int place = 3;
-    long sum = SecretHash.term(place++, length);
-    int at = from;
-    for (; at + Long.BYTES <= from + length; at += Long.BYTES) {
-      sum += SecretHash.term(place++, word(bytes, at));
-    }
+    long sum = SecretHash.term(3, length);
     long last = 0;
-    for (; at < from + length; at++) {
-      last = last << 8 | (bytes[at] & 0xFF);
+    if (length >= Long.BYTES) {
+      int lastAt = from + length - Long.BYTES;
+      sum += length > 8 ? SecretHash.term(5, word(bytes, from)) : 0;
+      sum += length > 16 ? SecretHash.term(6, word(bytes, from + 8)) : 0;
+      for (int at = from + 16, place = 7; at < lastAt; at += Long.BYTES) {
+        sum += SecretHash.term(place++, word(bytes, at));
+      }
+      last = word(bytes, lastAt);
+    } else {
+      for (int at = from; at < from + length; at++) {
+        last = last << 8 | (bytes[at] & 0xFF);
+      }
     }
-    return sum + SecretHash.term(place, last);
+    return sum + SecretHash.term(4, last);
   }
 
   public static long word(byte[] bytes, int at) {

@@ -51,7 +51,7 @@ public final class SensorFilter {
     boolean[] strange = new boolean[count];
     askedRows += count;
     BloomFilter known = filter;
-    if (known == null && !pays(sensors)) {
+    if (known == null && (sensors == 0 || !pays(sensors))) {
       return strange;
     }
     if (known == null || sensors > room) {

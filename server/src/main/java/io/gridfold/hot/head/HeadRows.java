@@ -1,8 +1,8 @@
 package io.gridfold.hot.head;
 
 import io.gridfold.cell.Arrivals;
+import io.gridfold.cell.SensorIds;
 import io.gridfold.hot.slab.Columns;
-import io.gridfold.hot.slab.SensorIds;
 import io.gridfold.hot.slab.Splits;
 import io.gridfold.kernel.Kernels;
 import io.gridfold.reading.Box;
@@ -49,20 +49,12 @@ public record HeadRows(Head.View head, SensorIds ids) {
     };
   }
 
-  /** Ids lie all over their table. Each step has a short loop, so that its cache misses overlap. */
   private Rows gather(int[] found, int size) {
     Columns own = head.columns();
-    int[] starts = new int[size];
+    int[] codes = new int[size];
+    Arrays.setAll(codes, i -> own.sensors[found[i]]);
     int[] offsets = new int[size + 1];
-    for (int i = 0; i < size; i++) {
-      int code = own.sensors[found[i]];
-      starts[i] = ids.offsets()[code];
-      offsets[i + 1] = offsets[i] + ids.offsets()[code + 1] - starts[i];
-    }
-    byte[] text = new byte[offsets[size] + 1];
-    for (int i = 0; i < size; i++) {
-      text[offsets[i]] = ids.text()[starts[i]];
-    }
+    byte[] text = ids.text(codes, size, offsets);
     var rows =
         new Rows(
             size,
@@ -75,7 +67,6 @@ public record HeadRows(Head.View head, SensorIds ids) {
             new char[own.hasTags() ? size : 0]);
     for (int i = 0; i < size; i++) {
       int row = found[i];
-      System.arraycopy(ids.text(), starts[i], text, offsets[i], offsets[i + 1] - offsets[i]);
       rows.timeMillis()[i] = own.times[row];
       rows.latE7()[i] = own.lats[row];
       rows.lonE7()[i] = own.lons[row];

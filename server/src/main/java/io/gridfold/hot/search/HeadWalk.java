@@ -1,11 +1,11 @@
 package io.gridfold.hot.search;
 
+import io.gridfold.cell.SensorIds;
 import io.gridfold.env.Turn;
 import io.gridfold.env.Work;
 import io.gridfold.hot.head.Head;
 import io.gridfold.hot.head.HeadRows;
 import io.gridfold.hot.slab.Columns;
-import io.gridfold.hot.slab.SensorIds;
 import io.gridfold.reading.SensorNames;
 import io.gridfold.reading.Totals;
 import io.gridfold.walk.ArrayChunk;

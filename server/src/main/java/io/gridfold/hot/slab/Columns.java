@@ -13,7 +13,7 @@ public final class Columns {
   public long[] times = {};
   public long[] values = {};
 
-  /** Codes in some {@link SensorIds}. */
+  /** Codes in some {@code SensorIds}. */
   public int[] sensors = {};
 
   /** Empty if no row has tags. */
@@ -133,9 +133,13 @@ public final class Columns {
     tags = hasTags() ? Arrays.copyOf(tags, rows) : tags;
   }
 
-  /** Becomes the rows of others that lie in a range of time. */
-  public Columns choose(Columns others, long fromMillis, long untilMillis) {
-    clear().append(others, 0, others.size, fromMillis, untilMillis);
-    return this;
+  public long[] valuesBefore(long millis) {
+    long[] found = new long[size];
+    int count = 0;
+    for (int row = 0; row < size; row++) {
+      found[count] = values[row];
+      count += times[row] < millis ? 1 : 0;
+    }
+    return Arrays.copyOf(found, count);
   }
 }

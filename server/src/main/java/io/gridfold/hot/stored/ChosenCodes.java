@@ -3,21 +3,13 @@ package io.gridfold.hot.stored;
 import io.gridfold.cell.SensorIndex;
 import io.gridfold.cell.UnpackedRows;
 import io.gridfold.hot.memory.Space;
-import io.gridfold.hot.slab.SensorIds;
 import io.gridfold.reading.SensorSet;
 import java.util.BitSet;
 
-/**
- * The codes that some sensors have in a slab: one in its files, and another in the bins that are in
- * none. One thread uses it at a time.
- */
+/** The codes that some sensors have in a slab. One thread uses it at a time. */
 final class ChosenCodes {
   private final SensorSet sensors;
-  private final BitSet saved = new BitSet();
-  private BitSet unsaved = new BitSet();
-
-  /** How many of the files it has looked at. More come as the slab's bins are saved. */
-  private int files = -1;
+  private final BitSet codes = new BitSet();
 
   /** The zones that have their rows in the bins before one. */
   private long zones;
@@ -29,19 +21,20 @@ final class ChosenCodes {
     this.sensors = sensors;
   }
 
-  /** Learns of the codes that an access may give for the bins before one. */
-  void update(SlabAccess access, SensorIds ids, int endBin) {
-    if (files < 0) {
-      files = 0;
-      if (access.files.isEmpty() || access.files.getLast().outline.endBin() < endBin) {
-        unsaved = SensorIndex.search(sensors, ids.size(), ids::id);
-      }
+  /** Learns their codes in a version's bins before one. */
+  void find(SlabVersion version, SlabAccess access, int endBin) {
+    int savedBins = 0;
+    for (int file = 0; file < access.files.size() && savedBins < endBin; file++) {
+      SlabOutline outline = access.files.get(file).outline;
+      add(outline, access.space(file));
+      savedBins = outline.endBin();
     }
-    for (; files < access.files.size(); files++) {
-      SlabOutline outline = access.files.get(files).outline;
-      if (outline.firstBin() < endBin) {
-        add(outline, access.space(files));
-      }
+    if (savedBins < endBin) {
+      int first = version.unsavedSensors().codesBefore(savedBins);
+      int count = version.unsavedSensors().codesBefore(endBin) - first;
+      SensorIndex.search(sensors, count, (code, into, at) -> access.readId(first + code, into, at))
+          .stream()
+          .forEach(code -> codes.set(first + code));
     }
   }
 
@@ -61,11 +54,11 @@ final class ChosenCodes {
         depth = outline.depth();
       }
     }
-    found.stream().forEach(code -> saved.set(own.firstCode() + code));
+    found.stream().forEach(code -> codes.set(own.firstCode() + code));
   }
 
   boolean isEmpty() {
-    return saved.isEmpty() && unsaved.isEmpty();
+    return codes.isEmpty();
   }
 
   /** Whether a leaf may have their rows in the bins before one. */
@@ -74,6 +67,6 @@ final class ChosenCodes {
   }
 
   boolean has(int code) {
-    return code < 0 ? unsaved.get(~code) : saved.get(code);
+    return codes.get(code);
   }
 }

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.gridfold.hot.memory.Memory;
 import io.gridfold.hot.memory.Space;
+import io.gridfold.hot.slab.UnsavedSensors;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -30,7 +31,7 @@ record FileSensors(
     long idBytes,
     long hashBefore,
     long hashAfter) {
-  static final int GROUP_IDS = 16;
+  static final int GROUP_IDS = UnsavedSensors.GROUP_IDS;
 
   int ids() {
     return endCode - firstCode;
@@ -42,10 +43,26 @@ record FileSensors(
 
   /** Copies the id of a code that it {@link #has}, and returns its length. */
   int readId(Space file, int code, byte[] into, int at) {
-    long id = listed(file, idsAt, (code - firstCode) / GROUP_IDS);
-    for (int before = (code - firstCode) % GROUP_IDS; before > 0; before--) {
+    return copy(find(file, code), into, at);
+  }
+
+  /** Where such an id can be read, with the rest of its group. */
+  long find(Space file, int code) {
+    int number = code - firstCode;
+    return skip(listed(file, idsAt, number / GROUP_IDS), number % GROUP_IDS);
+  }
+
+  /** The address after so many ids. */
+  static long skip(long first, int ids) {
+    long id = first;
+    for (int left = ids; left > 0; left--) {
       id += 1 + Memory.ALL.get(JAVA_BYTE, id);
     }
+    return id;
+  }
+
+  /** Copies the text of the id at an address, and returns its length. */
+  static int copy(long id, byte[] into, int at) {
     int length = Memory.ALL.get(JAVA_BYTE, id);
     MemorySegment.copy(Memory.ALL, JAVA_BYTE, id + 1, into, at, length);
     return length;

@@ -7,7 +7,6 @@ import io.gridfold.hot.slab.Slab;
 import io.gridfold.kernel.Packed;
 import io.gridfold.reading.Rows;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /** Writes a file's {@link FileSensors}. The thread that makes it uses it, once. */
@@ -16,7 +15,7 @@ final class SensorWriter {
   private static final int ROWS_AT_ONCE = 4_096;
 
   private final SlabDirectory directory;
-  private final SlabDraft.Numbering numbering;
+  private final SlabDraft.Ids ids;
   private final PageWriter out;
   private final int width;
   private final LongStream.Builder groups = LongStream.builder();
@@ -25,6 +24,7 @@ final class SensorWriter {
   private final long[] zones;
 
   private int[] hashes = {};
+  private final byte[] text = new byte[(1 + Rows.MAX_SENSOR_BYTES) * IDS_A_STEP];
 
   /** The codes that wait to be packed, and the words that they then fill. */
   private final int[] codes = new int[ROWS_AT_ONCE];
@@ -32,14 +32,13 @@ final class SensorWriter {
   private final long[] words = new long[ROWS_AT_ONCE / 2 + 1];
   private int size;
 
-  SensorWriter(SlabDirectory directory, int rows, SlabDraft.Numbering numbering, PageWriter out) {
+  SensorWriter(SlabDirectory directory, int rows, SlabDraft.Ids ids, PageWriter out) {
     this.directory = directory;
-    this.numbering = numbering;
+    this.ids = ids;
     this.out = out;
-    int most = numbering.mostCodes();
+    int most = ids.endCode();
     width = Packed.width(Packed.bitsOf(Math.max(1, most - 1)));
-    boolean isPart = numbering instanceof PartNumbering.OfPart;
-    zones = new long[!isPart && SensorIndex.areZonesWorthIt(rows, most) ? most : 0];
+    zones = new long[!ids.ofPart() && SensorIndex.areZonesWorthIt(rows, most) ? most : 0];
   }
 
   /** A zone is a 64th of the leaves. */
@@ -52,11 +51,11 @@ final class SensorWriter {
     version.sweep(0, directory.splits().leaves() / Slab.CELL_LEAVES, this::writeCell);
     pack();
     long textAt = out.offset();
-    hashes = new int[numbering.endCode() - numbering.firstCode()];
+    hashes = new int[ids.endCode() - ids.firstCode()];
     version.sweep(0, Math.ceilDiv(hashes.length, IDS_A_STEP), this::writeIds);
     long idsAt = out.offset();
     out.put(groups.add(idsAt).build().toArray());
-    long hashAfter = numbering.hashAfter(out.digest());
+    long hashAfter = ids.ofPart() ? 31 * ids.hash() + out.digest() : ids.hash();
     long indexAt = out.offset();
     out.put(SensorIndex.of(hashes));
     out.put(zones);
@@ -64,10 +63,10 @@ final class SensorWriter {
         codesAt,
         indexAt,
         idsAt,
-        numbering.firstCode(),
-        numbering.endCode(),
+        ids.firstCode(),
+        ids.endCode(),
         idsAt - textAt,
-        numbering.hashBefore(),
+        ids.ofPart() ? ids.hash() : 0,
         hashAfter);
   }
 
@@ -90,9 +89,6 @@ final class SensorWriter {
   }
 
   private void pack() {
-    if (numbering instanceof PartNumbering.OfPart part) {
-      part.renumber(codes, size);
-    }
     long word = 0;
     int at = 0;
     for (int i = 0; i < size; i++) {
@@ -112,19 +108,19 @@ final class SensorWriter {
   private void writeIds(SlabAccess source, int step) {
     int first = IDS_A_STEP * step;
     int end = Math.min(hashes.length, first + IDS_A_STEP);
-    byte[] text = new byte[(1 + Rows.MAX_SENSOR_BYTES) * (end - first)];
-    int[] own = new int[end - first];
-    Arrays.setAll(own, i -> numbering.inSource(numbering.firstCode() + first + i));
-    source.fetchIds(own, own.length, codes);
+    for (int code = ids.firstCode() + first, at = 0; code < ids.firstCode() + end; ) {
+      int count = source.readIds(code, ids.firstCode() + end, text, at);
+      for (code += count; count > 0; count--) {
+        at += 1 + text[at];
+      }
+    }
     int length = 0;
     for (int id = first; id < end; id++) {
       if (id % FileSensors.GROUP_IDS == 0) {
         groups.add(out.offset() + length);
       }
-      int bytes = source.readId(own[id - first], text, length + 1);
-      text[length] = (byte) bytes;
-      hashes[id] = SensorIndex.hash(text, length + 1, bytes);
-      length += 1 + bytes;
+      hashes[id] = SensorIndex.hash(text, length + 1, text[length]);
+      length += 1 + text[length];
     }
     out.put(MemorySegment.ofArray(text), 0, length);
   }

@@ -1,14 +1,19 @@
 package io.gridfold.hot.stored;
 
+import static io.gridfold.hot.stored.FileSensors.GROUP_IDS;
+
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Hold;
 import io.gridfold.hot.memory.Epochs;
+import io.gridfold.hot.memory.Memory;
 import io.gridfold.hot.memory.PageReader;
 import io.gridfold.hot.memory.Space;
 import io.gridfold.hot.slab.Bins;
 import io.gridfold.hot.slab.Slab;
+import io.gridfold.hot.slab.UnsavedSensors;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * what it has found from being freed until it is closed. The thread that makes it uses it.
  */
 public final class SlabAccess implements AutoCloseable {
-  private static final int USUAL_ID_BYTES = 17;
-
   private static final Opened[] NONE_OPENED = {};
 
   /** One of the files, once it has been read. */
@@ -41,6 +44,9 @@ public final class SlabAccess implements AutoCloseable {
   private @Nullable Opened[] opened = NONE_OPENED;
 
   private boolean sweeping;
+
+  /** The code after the group in which an id was last found. */
+  private int groupEndCode;
 
   /** A bin is saved before it leaves memory, so memory is looked at before the files. */
   SlabAccess(SlabVersion version) {
@@ -79,10 +85,7 @@ public final class SlabAccess implements AutoCloseable {
     return file.view;
   }
 
-  /**
-   * Gives the sensors of a range of a leaf's ranks, none of which lies before a bin. A code is one
-   * of the files, or else the complement of one of the {@code SensorIds}.
-   */
+  /** Gives the sensors' codes of a range of a leaf's ranks, none of which lies before a bin. */
   void readCodes(int firstBin, int leaf, int from, int until, int[] into, int at) {
     int bin = firstBin;
     for (int index = fileOf(bin), rank = from; rank < until; index++) {
@@ -96,7 +99,7 @@ public final class SlabAccess implements AutoCloseable {
         if (isSaved) {
           readSaved(index, leaf / Slab.CELL_LEAVES, row, count, into, at + rank - from);
         } else {
-          readUnsaved(first, row, count, into, at + rank - from);
+          version.unsavedSensors().read(first, row, count, into, at + rank - from);
         }
         rank += count;
       }
@@ -137,47 +140,41 @@ public final class SlabAccess implements AutoCloseable {
     file.codes.read(row, count, into, at);
   }
 
-  private void readUnsaved(int bin, int row, int count, int[] into, int at) {
-    Objects.requireNonNull(stored.unsavedSensors).read(bin, row, count, into, at);
-    for (int i = at; i < at + count; i++) {
-      into[i] = ~into[i];
-    }
+  /** Copies a code's id, and returns its length. */
+  public int readId(int code, byte[] into, int at) {
+    return FileSensors.copy(find(code), into, at);
   }
 
   /**
-   * Fetches the ids of some codes into the cache, where they are in memory. They lie all over their
-   * table, and in these short loops the misses overlap.
-   *
-   * @param starts room for as many numbers
+   * Copies one or more ids of a range of codes, from the first on, and returns how many. Each has a
+   * byte of length before it.
    */
-  void fetchIds(int[] codes, int count, int[] starts) {
-    int[] offsets = version.ids.offsets();
-    byte[] text = version.ids.text();
-    int found = 0;
-    for (int i = 0; i < count; i++) {
-      if (codes[i] < 0) {
-        starts[found++] = offsets[~codes[i]];
-      }
-    }
-    int seen = 0;
-    for (int i = 0; i < found; i++) {
-      seen += text[starts[i]] + text[Math.min(starts[i] + USUAL_ID_BYTES, text.length) - 1];
-    }
-    starts[0] = seen;
+  int readIds(int firstCode, int endCode, byte[] into, int at) {
+    long first = find(firstCode);
+    int count = Math.min(endCode, groupEndCode) - firstCode;
+    int bytes = (int) (FileSensors.skip(first, count) - first);
+    MemorySegment.copy(Memory.ALL, ValueLayout.JAVA_BYTE, first, into, at, bytes);
+    return count;
   }
 
-  /** Copies the id of such a code, and returns its length. */
-  public int readId(int code, byte[] into, int at) {
-    if (code < 0) {
-      int from = version.ids.offsets()[~code];
-      int length = version.ids.offsets()[~code + 1] - from;
-      System.arraycopy(version.ids.text(), from, into, at, length);
-      return length;
+  /** The address of a code's id. */
+  private long find(int code) {
+    int savedCodes = files.isEmpty() ? 0 : files.getLast().outline.sensors().endCode();
+    if (code >= savedCodes && stored.unsavedSensors instanceof UnsavedSensors unsaved) {
+      if (memory.length == 0) {
+        throw stored.tooLate();
+      }
+      int bin = unsaved.binOf(code, version.endBin);
+      int number = code - unsaved.codesBefore(bin);
+      groupEndCode = Math.min(code - number % GROUP_IDS + GROUP_IDS, unsaved.codesBefore(bin + 1));
+      return FileSensors.skip(unsaved.group(bin, number / GROUP_IDS), number % GROUP_IDS);
     }
     for (int index = 0; index < files.size(); index++) {
       FileSensors sensors = files.get(index).outline.sensors();
       if (sensors.has(code)) {
-        return sensors.readId(space(index), code, into, at);
+        int number = code - sensors.firstCode();
+        groupEndCode = Math.min(code - number % GROUP_IDS + GROUP_IDS, sensors.endCode());
+        return sensors.find(space(index), code);
       }
     }
     throw new DamagedFileException(files.getLast().source.name(), "an earlier part is missing");

@@ -15,36 +15,24 @@ import java.util.function.Consumer;
 /** Writes a version's bins from one on as a file. One thread uses it, once. */
 final class SlabDraft {
 
-  /** Which codes a file gives its sensors, and which ids it holds. */
-  interface Numbering {
-    int firstCode();
-
-    /** It is final once all the rows' codes have been asked for. */
-    int endCode();
-
-    /** What that will not pass. */
-    int mostCodes();
-
-    /** For a code whose id the file holds, the one that {@link SlabAccess} gives. */
-    int inSource(int code);
-
-    /** See {@link FileSensors}. */
-    long hashBefore();
-
-    /** The same, given a hash of the file up to the end of its ids. */
-    long hashAfter(long digest);
-  }
+  /**
+   * The codes whose ids a file holds. A part has those that its bins were the first to name. A
+   * joined file has all those of its parts.
+   *
+   * @param hash as in {@link FileSensors}: a part's {@code hashBefore}, or a joined file's {@code
+   *     hashAfter}
+   */
+  record Ids(boolean ofPart, int firstCode, int endCode, long hash) {}
 
   private final SlabVersion version;
   private final SlabDirectory directory;
-  private final Numbering numbering;
+  private final Ids ids;
   private final int salt;
   private final PageWriter out;
 
-  private SlabDraft(
-      SlabVersion version, int firstBin, Numbering numbering, Consumer<ByteBuffer> file) {
+  private SlabDraft(SlabVersion version, int firstBin, Ids ids, Consumer<ByteBuffer> file) {
     this.version = version;
-    this.numbering = numbering;
+    this.ids = ids;
     try (var source = new SlabAccess(version)) {
       directory = SlabDirectory.of(source, firstBin, version.endBin);
     }
@@ -55,17 +43,16 @@ final class SlabDraft {
   }
 
   /** Returns the file's outline. */
-  static long[] write(
-      SlabVersion version, int firstBin, Numbering numbering, Consumer<ByteBuffer> file) {
+  static long[] write(SlabVersion version, int firstBin, Ids ids, Consumer<ByteBuffer> file) {
     try (var _ = version.hold()) {
       return DamagedFileException.whileMapped(
-          () -> new SlabDraft(version, firstBin, numbering, file).write());
+          () -> new SlabDraft(version, firstBin, ids, file).write());
     }
   }
 
   private long[] write() {
     int rows = Arrays.stream(directory.binRows()).sum();
-    FileSensors sensors = new SensorWriter(directory, rows, numbering, out).write(version);
+    FileSensors sensors = new SensorWriter(directory, rows, ids, out).write(version);
     long rowsAt = out.offset();
     Slab made = directory.layOut(version.stored.kind(), Space.MEMORY, Allocator.inFile(rowsAt));
     SlabCopy.fill(

@@ -39,7 +39,7 @@ public final class SlabScan {
   public final long[] values;
   public final char[] tags;
 
-  /** Codes for {@link #id}. Only those of bins that are in no file are negative. */
+  /** Codes for {@link #id}. */
   public final int[] sensors;
 
   final SlabVersion version;
@@ -140,8 +140,8 @@ public final class SlabScan {
       return false;
     }
     try (var access = open()) {
-      if (chosen != null) {
-        chosen.update(access, version.ids, endBin);
+      if (cells < 0 && chosen != null) {
+        chosen.find(version, access, endBin);
       }
       if (cells < 0 && chosen != null && chosen.isEmpty()) {
         cells = 0;

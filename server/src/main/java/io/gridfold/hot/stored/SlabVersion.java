@@ -6,8 +6,8 @@ import io.gridfold.hot.memory.Space;
 import io.gridfold.hot.search.SearchScratch;
 import io.gridfold.hot.slab.HotShape;
 import io.gridfold.hot.slab.SavedBox;
-import io.gridfold.hot.slab.SensorIds;
 import io.gridfold.hot.slab.Slab;
+import io.gridfold.hot.slab.UnsavedSensors;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.SensorSet;
@@ -15,6 +15,7 @@ import io.gridfold.region.Extent;
 import io.gridfold.walk.Walk;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,38 +26,9 @@ import org.jspecify.annotations.Nullable;
  * io.gridfold.env.DamagedFileException}. Immutable, and any thread may read it.
  */
 public final class SlabVersion {
-  /** A joined file keeps its parts' codes and all their ids. */
-  private record SameCodes(int endCode, long hash) implements SlabDraft.Numbering {
-    @Override
-    public int firstCode() {
-      return 0;
-    }
-
-    @Override
-    public int mostCodes() {
-      return endCode;
-    }
-
-    @Override
-    public int inSource(int code) {
-      return code;
-    }
-
-    @Override
-    public long hashBefore() {
-      return 0;
-    }
-
-    @Override
-    public long hashAfter(long digest) {
-      return hash;
-    }
-  }
-
   final StoredSlab stored;
   public final int firstBin;
   public final int endBin;
-  public final SensorIds ids;
   private final SlabFiles files;
   private final long slabMillis;
   private final int binBits;
@@ -64,14 +36,12 @@ public final class SlabVersion {
   private final Extent place;
 
   /** {@code rowsEver} counts the rows that have been trimmed too, as {@link SlabFiles} does. */
-  SlabVersion(
-      StoredSlab stored, SlabFiles files, int endBin, int rowsEver, Extent place, SensorIds ids) {
+  SlabVersion(StoredSlab stored, SlabFiles files, int endBin, int rowsEver, Extent place) {
     this.stored = stored;
     this.files = files;
     this.endBin = endBin;
     this.rowsEver = rowsEver;
     this.place = place;
-    this.ids = files.endBin() < endBin ? ids : SensorIds.NONE;
     firstBin = Math.min(endBin, files.firstBin());
     slabMillis = stored.kind().fromMillis();
     binBits = stored.kind().binBits();
@@ -85,22 +55,15 @@ public final class SlabVersion {
   /** The same bins with the files that the slab has by now, less any that have been trimmed. */
   public SlabVersion refreshed() {
     SlabFiles now = stored.saved();
-    return now.equals(files) ? this : new SlabVersion(stored, now, endBin, rowsEver, place, ids);
+    return now.equals(files) ? this : new SlabVersion(stored, now, endBin, rowsEver, place);
   }
 
-  /**
-   * Those of its bins that are saved by now, which need no ids in the heap. Its hold covers them.
-   */
+  /** Those of its bins that are saved by now. Its hold covers them. */
   public SlabVersion savedOnly() {
     SlabFiles saved = files.endingAt(endBin);
     return saved.endBin() >= endBin
-        ? new SlabVersion(stored, saved, endBin, rowsEver, place, SensorIds.NONE)
-        : new SlabVersion(stored, saved, saved.endBin(), saved.rowsEver(), place, SensorIds.NONE);
-  }
-
-  /** The same size and times, for a slab that has closed. Its unsaved rows cannot be read. */
-  SlabVersion withoutIds() {
-    return new SlabVersion(stored, files, endBin, rowsEver, place, SensorIds.NONE);
+        ? new SlabVersion(stored, saved, endBin, rowsEver, place)
+        : new SlabVersion(stored, saved, saved.endBin(), saved.rowsEver(), place);
   }
 
   public long fromMillis() {
@@ -125,15 +88,29 @@ public final class SlabVersion {
     return Box.of(place).during(fromMillis(), untilMillis());
   }
 
-  /** No fewer than its distinct sensors. If all its bins are saved, their codes are below this. */
+  /** Its codes are below this. One sensor may have several. */
   public int sensorCount() {
-    return files.endCode() + ids.size();
+    return isSaved() ? files.endCode() : unsavedSensors().codesBefore(endBin);
   }
 
   /** About how long the text of those sensors is. */
   public long sensorBytes() {
     return files.list.stream().mapToLong(file -> file.outline.sensors().idBytes()).sum()
-        + ids.offsets()[ids.size()];
+        + unsavedIdBytes();
+  }
+
+  long unsavedIdBytes() {
+    return isSaved()
+        ? 0
+        : unsavedSensors().idBytesBefore(endBin) - unsavedSensors().idBytesBefore(files.endBin());
+  }
+
+  private boolean isSaved() {
+    return files.endBin() >= endBin;
+  }
+
+  UnsavedSensors unsavedSensors() {
+    return Objects.requireNonNull(stored.unsavedSensors);
   }
 
   /** Keeps it whole for a long read, whatever becomes of its slab, or throws if it is too late. */
@@ -185,7 +162,7 @@ public final class SlabVersion {
             SlabDraft.write(
                 now,
                 saved.endBin(),
-                stored.numbering().begin(ids.size(), saved.endCode(), saved.idsHash()),
+                new SlabDraft.Ids(true, saved.endCode(), now.sensorCount(), saved.idsHash()),
                 out);
   }
 
@@ -200,10 +177,11 @@ public final class SlabVersion {
   /** The same in place of so many of its first files. */
   public SlabFile.Draft joined(int count, long fromMillis) {
     SlabFiles saved = stored.saved().first(count);
-    var all =
-        new SlabVersion(stored, saved, saved.endBin(), saved.rowsEver(), place, SensorIds.NONE);
+    var all = new SlabVersion(stored, saved, saved.endBin(), saved.rowsEver(), place);
     int first = Math.min(all.binAt(fromMillis), all.endBin - 1);
-    return out -> SlabDraft.write(all, first, new SameCodes(saved.endCode(), saved.idsHash()), out);
+    return out ->
+        SlabDraft.write(
+            all, first, new SlabDraft.Ids(false, 0, saved.endCode(), saved.idsHash()), out);
   }
 
   /** Offers its rows to a walk. The saved box is that of a plain box's place, if it has one. */

@@ -7,7 +7,6 @@ import io.gridfold.hot.memory.Epochs;
 import io.gridfold.hot.slab.Extremes;
 import io.gridfold.hot.slab.HotShape;
 import io.gridfold.hot.slab.ResidentBins;
-import io.gridfold.hot.slab.SensorIds;
 import io.gridfold.hot.slab.Slab;
 import io.gridfold.hot.slab.SlabWriter;
 import io.gridfold.hot.slab.UnsavedSensors;
@@ -61,7 +60,6 @@ public final class StoredSlab {
   private final List<Pin> pins = new ArrayList<>();
   private volatile Slab.Kind kind;
   private volatile SlabFiles files;
-  private volatile PartNumbering numbering = new PartNumbering();
 
   /** Null unless some of the bins that it has written are in memory, or it may write more. */
   private volatile @Nullable SlabWriter writer;
@@ -79,7 +77,7 @@ public final class StoredSlab {
     kind = writer.slab().kind;
     savedBoxes = kind.caches().boxes().boxes();
     files = new SlabFiles(List.of());
-    version = new SlabVersion(this, files, 0, 0, writer.slab().extent(), SensorIds.NONE);
+    version = new SlabVersion(this, files, 0, 0, writer.slab().extent());
     residents.add(writer.resident);
     publish();
   }
@@ -96,8 +94,7 @@ public final class StoredSlab {
     unsavedSensors = null;
     SlabOutline last = files.list.getLast().outline;
     kind = new Slab.Kind(last.slabMillis(), last.binBits(), last.code(), savedBoxes, last.endBin());
-    version =
-        new SlabVersion(this, files, last.endBin(), files.rowsEver(), last.place(), SensorIds.NONE);
+    version = new SlabVersion(this, files, last.endBin(), files.rowsEver(), last.place());
   }
 
   /** A slab that belongs to no index, and is never in memory. */
@@ -105,12 +102,12 @@ public final class StoredSlab {
     return new StoredSlab(files, 1, new Epochs(new BlockPool(0)));
   }
 
-  /** The bins that have been written, whose rows' codes are all among these ids. */
-  public SlabVersion version(SensorIds ids) {
+  /** The bins that have been written. Only its owner calls it. */
+  public SlabVersion newVersion() {
     if (writer instanceof SlabWriter open && open.bins() > version.endBin) {
       Extent place = open.slab().extent();
       synchronized (this) {
-        version = new SlabVersion(this, files, open.bins(), open.rows(), place, ids);
+        version = new SlabVersion(this, files, open.bins(), open.rows(), place);
       }
     }
     return version;
@@ -138,9 +135,22 @@ public final class StoredSlab {
       return 0;
     }
     long rows = Math.max(0, now.rows() - now.filesNow().stream().mapToInt(SlabFile::rows).sum());
-    long newIds = Math.max(0, now.ids.size() - files.endCode());
-    return rows * (OTHER_BITS_A_ROW + 2L * kind.code().width()) / Byte.SIZE
-        + newIds * now.ids.offsets()[now.ids.size()] / Math.max(1, now.ids.size());
+    return rows * (OTHER_BITS_A_ROW + 2L * kind.code().width()) / Byte.SIZE + now.unsavedIdBytes();
+  }
+
+  /**
+   * The room that it counts for until its next checkpoint. A slab names all its sensors as it
+   * begins, which should bring no checkpoint forward unless they take more than half as much as its
+   * bins.
+   */
+  public long undroppableBytes() {
+    return files.list.isEmpty()
+        ? Math.max(poolBytes() - unsavedIdBytes(), poolBytes() / 3 * 2)
+        : unsavedBytes();
+  }
+
+  private long unsavedIdBytes() {
+    return writer instanceof SlabWriter open ? open.sensors.idBytesBefore(open.bins()) : 0;
   }
 
   /** Takes the file of a version's {@link SlabVersion#unsaved} bins, which will stay. */
@@ -182,12 +192,8 @@ public final class StoredSlab {
     return bytes;
   }
 
-  /** It does not count the {@link SensorIds}. */
   public long heapBytes() {
-    if (numbering.bytes() > 0 && isSaved()) {
-      numbering = new PartNumbering();
-    }
-    long bytes = kind.caches().bytes() + numbering.bytes() + savedSensors.bytes();
+    long bytes = kind.caches().bytes() + savedSensors.bytes();
     for (ResidentBins resident : residents) {
       bytes += resident.slab().layoutBytes();
     }
@@ -260,8 +266,6 @@ public final class StoredSlab {
    */
   public synchronized void close(Supplier<? extends RuntimeException> error) {
     tooLate = error;
-    // Whoever still reads the unsaved bins has their ids, and counts them.
-    version = version.withoutIds();
     while (residents.size() > (files.endBin() < version.endBin ? 1 : 0)) {
       freeOldest();
     }
@@ -295,10 +299,6 @@ public final class StoredSlab {
 
   SlabFiles saved() {
     return files;
-  }
-
-  PartNumbering numbering() {
-    return numbering;
   }
 
   private int endBin() {

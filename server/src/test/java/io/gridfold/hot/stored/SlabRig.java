@@ -2,13 +2,13 @@ package io.gridfold.hot.stored;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.cell.SensorTable;
 import io.gridfold.env.Hold;
 import io.gridfold.hot.memory.BlockPool;
 import io.gridfold.hot.memory.Epochs;
 import io.gridfold.hot.slab.BuildScratch;
 import io.gridfold.hot.slab.Columns;
 import io.gridfold.hot.slab.HotShape;
-import io.gridfold.hot.slab.SensorIds;
 import io.gridfold.hot.slab.Slab;
 import io.gridfold.hot.slab.SlabWriter;
 import io.gridfold.hot.slab.Splits;
@@ -19,9 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Writes given rows into one slab, a bin at a time. Its pool overwrites what is freed. */
 public final class SlabRig {
@@ -74,7 +72,7 @@ public final class SlabRig {
   final SlabWriter writer;
   final StoredSlab stored;
   private final List<Row> rows;
-  private final Map<String, Integer> codes = new LinkedHashMap<>();
+  private final SensorTable table = new SensorTable();
 
   public SlabRig(List<Row> rows, int binBits, int depth) {
     long[] places =
@@ -90,7 +88,7 @@ public final class SlabRig {
         ValueCode.covering(values, values.length, Long.MAX_VALUE, Long.MIN_VALUE, 1_000_000, 0);
     writer = new SlabWriter(new Slab(shape, START, binBits, splits, code), readers, 128, 0);
     stored = new StoredSlab(writer);
-    codes.put("a sensor with no rows", 0);
+    number("a sensor with no rows");
   }
 
   /** The rows in one joined file. */
@@ -116,10 +114,7 @@ public final class SlabRig {
     bin.lats = some.stream().mapToInt(Row::lat).toArray();
     bin.times = some.stream().mapToLong(Row::time).toArray();
     bin.values = some.stream().mapToLong(Row::value).toArray();
-    bin.sensors =
-        some.stream()
-            .mapToInt(row -> codes.computeIfAbsent(row.sensor, _ -> codes.size()))
-            .toArray();
+    bin.sensors = some.stream().mapToInt(row -> number(row.sensor)).toArray();
     bin.tags = new char[some.stream().anyMatch(row -> row.tag != 0) ? bin.size : 0];
     for (int i = 0; i < bin.tags.length; i++) {
       bin.tags[i] = (char) some.get(i).tag;
@@ -127,19 +122,14 @@ public final class SlabRig {
     bin.nodes = new int[bin.size];
     writer.slab().splits.route(bin, writer.slab().splits.depth);
     assertTrue(writer.slab().code.encode(bin.values, bin.size));
-    writer.write(bin, writer.cellRows(bin), BuildScratch.get());
+    writer.write(bin, writer.cellRows(bin), table, BuildScratch.get());
     written.addAll(some);
-    return stored.version(ids());
+    return stored.newVersion();
   }
 
-  private SensorIds ids() {
-    var text = new ByteArrayOutputStream();
-    int[] offsets = new int[codes.size() + 1];
-    codes.forEach((id, code) -> {
-      text.writeBytes(id.getBytes(StandardCharsets.UTF_8));
-      offsets[code + 1] = text.size();
-    });
-    return new SensorIds(codes.size(), offsets, text.toByteArray());
+  private int number(String sensor) {
+    byte[] id = sensor.getBytes(StandardCharsets.UTF_8);
+    return table.number(id, new int[] {0, id.length}, new int[1], 1)[0];
   }
 
   void save() {
