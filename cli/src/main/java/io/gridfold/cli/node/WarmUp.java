@@ -79,10 +79,19 @@ final class WarmUp {
       load.start();
       return await(threads, load, longest);
     } finally {
-      disk.delete(FOLDER);
-      // Only a collection frees the stand-in's mappings and files.
-      System.gc();
+      tidy(disk);
     }
+  }
+
+  /** On a busy machine the stand-in's last threads may still be writing. */
+  private static void tidy(FileDisk disk) {
+    try {
+      disk.delete(FOLDER);
+    } catch (UncheckedIOException e) {
+      LOG.info("The next start deletes what the warm-up has left: {}", e.getMessage());
+    }
+    // Only a collection frees the stand-in's mappings and files.
+    System.gc();
   }
 
   private static boolean await(StandInThreads threads, MadeUpLoad load, Duration longest)
