@@ -50,9 +50,11 @@ public final class BudgetMeter {
    * Measures the time since the last call.
    *
    * @param fill as in the budget
+   * @param lag likewise
    * @param unfolded the rows that wait for folding, as a part of those at which it lags
    */
-  public WriteBudget measure(double fill, double unfolded, double cores, long nowNanos) {
+  public WriteBudget measure(
+      double fill, double lag, double unfolded, double cores, long nowNanos) {
     var now = new Counts(nowNanos, gate.busyNanos(), load.refusedOverBegun(), load.feedBytes());
     double nanos = (double) Math.max(1, nowNanos - last.atNanos);
     busyShare.add((double) (now.busyNanos - last.busyNanos) / nanos, nanos);
@@ -65,7 +67,8 @@ public final class BudgetMeter {
     if (searching > ROOMY) {
       crowdedAtNanos = nowNanos;
     } else if (nowNanos - crowdedAtNanos > USUAL_NANOS) {
-      usualRate.add((double) (now.feedBytes - last.feedBytes) / nanos, nanos);
+      // A long gap is an outage, whose backlog will need the rate from before it.
+      usualRate.add((double) (now.feedBytes - last.feedBytes) / nanos, Math.min(nanos, SECONDS));
     }
     last = now;
 
@@ -76,6 +79,7 @@ public final class BudgetMeter {
         fill,
         searching,
         Math.clamp(overUsual, share / MOST_SHARE, share / LEAST_SHARE),
+        lag,
         refusedOverBegun.get() > 0);
   }
 }

@@ -212,20 +212,13 @@ final class FlowQueue {
     long now = context.nowNanos();
     lateTiles.settle(progress, flow.urgency());
     var tiles = new BitSet();
-    long cutAtNanos = now;
     while (debts.peek() instanceof Debt debt && debt.cut > 0 && isPaid(debt, progress)) {
       debts.remove();
       debt.tiles.addTo(tiles);
       throttle.earn(debt.bytes, now - debt.sinceNanos, now);
-      cutAtNanos = debt.cutAtNanos;
     }
     if (!tiles.isEmpty()) {
-      double load = progress.load(tiles, flow.urgency());
-      if (flow.urgency() == Flow.Urgency.DELAYED) {
-        // Even its least credit could keep the tiles later than the live flow may have them.
-        load = Math.max(load, (double) (now - cutAtNanos) / (1.5 * (double) lagNanos));
-      }
-      throttle.onLoad(load, now);
+      throttle.onLoad(progress.load(tiles, flow.urgency()), now);
     }
   }
 
