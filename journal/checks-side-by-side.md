@@ -59,6 +59,18 @@ Three classes that no planted bug names went in exchange: `MovedMembersTest`, `M
 **One bug escaped its own test,** `move-every-copy-into-one-zone`. The test's tile was idle when the disks filled, and only a written one is moved. And the bug removed only the second of two checks, which that scene cannot reach while the first stands.
 The test has a second case, and the bug removes both. So no test fails if only the second goes.
 
+### The simulation's longest classes
+
+The classes' times in a full run were dealt to the quick check's JVMs in 200 random orders. That overstates, since a full run is busier. The build takes 45 s before them.
+
+| step | seconds of its classes | ends after: least, median, most |
+| --- | --- | --- |
+| the server's | 848 | 109, 122, 143 |
+| the simulation's | 2,473 | 260, 329, 422 |
+| that, without `FloodedGatewaysTest`, `ManyMachinesTest` and two tests of `SlowTileTest` | 2,096 | 183, 231, 281 |
+
+So those are left out. It costs one planted bug, `a-late-tile-has-no-bound`.
+
 ## Wrong guesses
 
 - **Idle priority would keep the simulation from slowing real nodes.** With every virtual core busy, the host took up to a fifth of the time, and tests on real nodes took two to five times as long.
