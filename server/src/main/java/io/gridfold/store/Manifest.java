@@ -88,6 +88,13 @@ record Manifest(
       return bytes == other.bytes && crc32c == other.crc32c;
     }
 
+    /**
+     * A slab file's checksum says little, since its pages end with theirs. Its outline has a hash.
+     */
+    boolean isTwinOf(Entry other) {
+      return hasBytesOf(other) && kind == other.kind && Arrays.equals(outline, other.outline);
+    }
+
     String name() {
       return kind.fileName(number);
     }

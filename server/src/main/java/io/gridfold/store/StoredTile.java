@@ -16,9 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A tile's folder that no store has open. Only {@link #delete} changes it. It blocks on the disk.
- */
+/** A tile's folder that no store has open. It only reads, and blocks on the disk. */
 public final class StoredTile {
   /** It has no entry if the manifest cannot be read. */
   private record Found(String name, Manifest.@Nullable Entry entry) {}
@@ -52,17 +50,8 @@ public final class StoredTile {
    */
   public void verify() {
     if (folder.readManifest() instanceof Manifest manifest) {
-      folder.verify(manifest);
+      manifest.segments().forEach(folder::verify);
     }
-  }
-
-  /** The size of its files, whether or not a manifest names them. */
-  public long bytes() {
-    return folder.fileNames().stream().mapToLong(name -> disk.size(folder.pathOf(name))).sum();
-  }
-
-  public void delete() {
-    folder.clear();
   }
 
   public boolean hasSegments() {

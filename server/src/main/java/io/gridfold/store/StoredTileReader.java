@@ -39,7 +39,7 @@ public final class StoredTileReader implements AutoCloseable {
     if (!(folder.readManifest() instanceof Manifest manifest)) {
       throw new DamagedFileException(folder.manifestPath(), "it is missing");
     }
-    folder.verify(manifest);
+    manifest.segments().forEach(folder::verify);
     var slabs = new SlabSalvage();
     for (Manifest.Entry file : manifest.segments()) {
       String path = folder.pathOf(file.name());

@@ -3,7 +3,6 @@ package io.gridfold.store;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Env;
 import io.gridfold.hot.ReplicaRank;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,21 +39,11 @@ public interface Stores {
    * it replace what the folder held, atomically, and open. Throws {@link DamagedFileException} if
    * not whole.
    */
-  default TileStore install(
-      String copy, String folder, byte[] manifest, Consumer<DamagedFileException> onDamage) {
-    verify(copy, manifest, Map.of());
-    return installVerified(copy, folder, manifest, onDamage);
-  }
-
-  /**
-   * The slow half of {@link #install}. It gives the files' checksums by their names, and does not
-   * read those that are {@code known} to have the right one.
-   */
-  Map<String, Integer> verify(String copy, byte[] manifest, Map<String, Integer> known);
-
-  /** The other half. */
-  TileStore installVerified(
+  TileStore install(
       String copy, String folder, byte[] manifest, Consumer<DamagedFileException> onDamage);
+
+  /** The same for files that have passed {@link IncomingFiles#verify}. */
+  TileStore install(IncomingFiles verified, Consumer<DamagedFileException> onDamage);
 
   /** Call it ten times a second. It gives back the room of deleted files that nothing holds. */
   void tick();

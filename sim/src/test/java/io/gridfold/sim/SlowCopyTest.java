@@ -236,7 +236,6 @@ class SlowCopyTest {
   }
 
   @Test
-  @ExpectedToFail("copies ==> expected: <1>")
   void aLateRowThatIsTrimmedWhileACopyIsRenamedDoesNotMakeItBeginAgain() {
     fetchOnceAmidALateRow(SimDisk::onRename).finish();
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks other nodes how they are just now. Called on the main loop. */
 public record HeartbeatPoll(Context context) implements CopyCheck {
   public static final long ANSWER_NANOS = 2 * Tuning.SECONDS;
+  private static final long AGAIN_NANOS = 200 * Tuning.MILLIS;
 
   /** Gives null if the node does not answer. */
   public void ask(NodeId node, Consumer<@Nullable Heartbeat> then) {
@@ -31,7 +32,23 @@ public record HeartbeatPoll(Context context) implements CopyCheck {
 
   @Override
   public void verify(NodeId peer, int tile, Consumer<Boolean> then) {
+    verify(peer, tile, context.nowNanos() + context.tuning().giveUpNanos(), then);
+  }
+
+  private void verify(NodeId peer, int tile, long endNanos, Consumer<Boolean> then) {
     context.send(peer, new TileMessage.Verify(List.of(tile)));
-    ask(peer, beat -> then.accept(beat != null && beat.holdings().verified().contains(tile)));
+    ask(
+        peer,
+        beat -> {
+          if (beat == null || beat.holdings().lacking().contains(tile)) {
+            then.accept(false);
+          } else if (beat.holdings().verified().contains(tile)) {
+            then.accept(true);
+          } else if (context.nowNanos() - endNanos > 0) {
+            then.accept(false);
+          } else {
+            context.loop().schedule(AGAIN_NANOS, () -> verify(peer, tile, endNanos, then));
+          }
+        });
   }
 }

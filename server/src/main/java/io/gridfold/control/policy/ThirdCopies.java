@@ -8,8 +8,6 @@ import io.gridfold.ledger.Context;
  * machine cannot stop them. It lives for one term. Owned by the main loop.
  */
 final class ThirdCopies {
-  private static final double MOST_GROWTH = 1.25;
-
   /** A buffer that refuses writes cannot grow, so then it waits this many times {@code down}. */
   private static final int REFUSING_DOWNS = 4;
 
@@ -19,24 +17,27 @@ final class ThirdCopies {
   private long awaitedCut;
 
   private long sinceNanos;
-  private double sinceFill;
+  private double sinceSize;
 
   ThirdCopies(Context context) {
     this.context = context;
   }
 
-  /** How far to trim, given the cuts that two replicas have saved, and that all sound ones have. */
-  long allow(long savedTwice, long savedByAll) {
-    double fill = context.bufferFill();
+  /**
+   * How far it may trim, given the cuts that two replicas have saved, and that all sound ones have.
+   * A buffer that is {@code crowded} must not grow.
+   */
+  long allow(long savedTwice, long savedByAll, boolean crowded) {
+    double size = context.bufferFill();
     if (awaitedCut <= Math.max(savedByAll, context.view().trim())) {
       awaitedCut = savedTwice;
       sinceNanos = context.nowNanos();
-      sinceFill = fill;
+      sinceSize = size;
     }
     boolean costsWrites =
-        fill > Math.clamp(Trimmer.THIN_FILL, sinceFill, sinceFill * MOST_GROWTH)
-            || (fill > 1
+        (crowded && size > sinceSize)
+            || (size > 1
                 && context.nowNanos() - sinceNanos > REFUSING_DOWNS * context.tuning().downNanos());
-    return costsWrites ? savedTwice : Math.min(savedTwice, savedByAll);
+    return costsWrites ? savedTwice : savedByAll;
   }
 }

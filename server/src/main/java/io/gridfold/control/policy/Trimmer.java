@@ -7,6 +7,7 @@ import io.gridfold.control.placement.Agenda;
 import io.gridfold.control.placement.Draft;
 import io.gridfold.control.placement.Policy;
 import io.gridfold.env.NodeId;
+import io.gridfold.intake.log.DiskReserve;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.cut.CutLog;
 import io.gridfold.ledger.map.Gaps;
@@ -28,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class Trimmer implements Policy {
   /** A tile with one copy may fill this much of the buffer. The rest is for the others. */
   static final double THIN_FILL = 0.75;
+
+  /** Past this fill, the buffer no longer waits for a replica that has no copy to lose. */
+  private static final double PATIENT_FILL = 0.5;
+
+  /** A trim that passes some replica leaves this much less than the fill that has forced it. */
+  private static final double FILL_STEP = 0.05;
 
   private static final long NOT_HELD_TWICE = -1;
 
@@ -52,8 +59,8 @@ public final class Trimmer implements Policy {
 
   @Override
   public void plan(Draft draft) {
-    double fill = context.bufferFill();
-    boolean roomy = fill < 0.5 && !takesHalfOfSomeRoom();
+    double fill = Math.max(context.bufferFill(), mostOfSomeRoom());
+    boolean roomy = fill < PATIENT_FILL;
     Collection<Tile> tiles = agenda.next();
     draft.gaps = gaps(draft, tiles, fill, roomy);
     var touched =
@@ -69,21 +76,23 @@ public final class Trimmer implements Policy {
       draft.map.openStreams().forEach(draft::close);
     }
     draft.pressure =
-        fill > 1
+        context.bufferFill() > 1
             ? "the intake buffer is full, because tiles are not being saved; see the nodes' health and logs"
             : disks;
     if (retained.isEmpty()
         || context.nowNanos() - trimmedAtNanos < context.tuning().checkpointNanos() / 16) {
       return;
     }
-    boolean patient = roomy && disks.isEmpty();
-    long through = retained.getLast().number();
-    for (Tile tile : touched) {
-      through = Math.min(through, safeThrough(tile, patient));
-    }
+    long through = safeThrough(touched, disks.isEmpty());
     if (!roomy && disks.isEmpty()) {
-      through = thirdCopies.allow(through, savedByAll(touched));
+      // It passes a replica only as far as it must, so that each has the whole buffer's time.
+      long savedTwice = safeThrough(touched, false);
+      long savedByAll = Math.min(savedTwice, savedByAll(touched));
+      long allowed = thirdCopies.allow(savedTwice, savedByAll, fill > THIN_FILL);
+      through = Math.max(through, Math.min(savedByAll, cutLeaving(retained, PATIENT_FILL, fill)));
+      through = Math.max(through, Math.min(allowed, cutLeaving(retained, THIN_FILL, fill)));
     }
+    through = Math.min(through, retained.getLast().number());
     if (through >= retained.getFirst().number()) {
       draft.trim = through;
       trimmedAtNanos = context.nowNanos();
@@ -135,21 +144,33 @@ public final class Trimmer implements Policy {
   }
 
   /**
-   * Whether some node's share of the buffer is larger than the room that it has left above its
-   * reserve. A full node stores no more of it.
+   * The buffer's largest part of the room that some node has for it above its reserve. A full node
+   * stores no more of it.
    */
-  private boolean takesHalfOfSomeRoom() {
+  private double mostOfSomeRoom() {
     return context.cuts().shareBytes(context.map()).entrySet().stream()
         .filter(share -> context.map().isUp(share.getKey()) && !heartbeats.isFull(share.getKey()))
-        .anyMatch(share ->
-            share.getValue()
-                > heartbeats.freeBytes(share.getKey()) - context.tuning().reserveBytes());
+        .mapToDouble(share ->
+            DiskReserve.partOfRoom(
+                share.getValue(), heartbeats.freeBytes(share.getKey()), context.tuning()))
+        .max()
+        .orElse(0);
   }
 
-  /**
-   * Once the buffer has half of its limit, or of the room on some disk, it waits only for the
-   * replicas that safety needs.
-   */
+  /** About the cut whose trim brings the buffer a step under some fill, or 0 if it is there. */
+  private static long cutLeaving(List<CutLog.Cut> retained, double most, double fill) {
+    int passed = (int) Math.ceil(retained.size() * (1 - (most - FILL_STEP) / fill));
+    return passed > 0 ? retained.get(passed - 1).number() : 0;
+  }
+
+  private long safeThrough(List<Tile> tiles, boolean patient) {
+    return tiles.stream()
+        .mapToLong(tile -> safeThrough(tile, patient))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Unless it is {@code patient}, it waits only for the replicas that safety needs. */
   private long safeThrough(Tile tile, boolean patient) {
     long through = Long.MAX_VALUE;
     for (NodeId node : patient ? tile.holders() : List.<NodeId>of()) {
@@ -175,15 +196,23 @@ public final class Trimmer implements Policy {
     return NOT_HELD_TWICE;
   }
 
-  /** How far every replica has saved that has room and still has its copy. */
+  /**
+   * How far every replica has saved that has room, and may still have its copy. One that has only
+   * just started may need all that is left.
+   */
   private long savedByAll(List<Tile> tiles) {
     return tiles.stream()
         .filter(tile -> !tile.isPlanned())
         .flatMapToLong(tile ->
             tile.replicas().stream()
                 .filter(node ->
-                    !isGivenUp(node) && !heartbeats.isFull(node) && !heartbeats.lacks(node, tile))
-                .mapToLong(node -> durableThrough(node, tile)))
+                    !isGivenUp(node)
+                        && !heartbeats.isFull(node)
+                        && !heartbeats.hasFoundNoCopy(node, tile))
+                .mapToLong(node ->
+                    heartbeats.last(node) == null
+                        ? context.view().trim()
+                        : durableThrough(node, tile)))
         .filter(cut -> cut >= context.view().trim())
         .min()
         .orElse(Long.MAX_VALUE);

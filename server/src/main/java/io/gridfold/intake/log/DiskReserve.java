@@ -44,6 +44,21 @@ public final class DiskReserve {
     return freeBytes;
   }
 
+  /** This node's share of the intake buffer. */
+  public long bufferBytes() {
+    return context.cuts().shareBytes(context.map()).getOrDefault(context.self(), 0L);
+  }
+
+  /** What that share takes of the room that this disk has for it. */
+  public double bufferFill() {
+    return partOfRoom(bufferBytes(), freeBytes, context.tuning());
+  }
+
+  /** What some bytes on a disk take of the room that they may have, which ends at the reserve. */
+  public static double partOfRoom(long bytes, long freeBytes, Tuning tuning) {
+    return bytes / (Math.max(1.0, (double) freeBytes - tuning.reserveBytes()) + bytes);
+  }
+
   /** Whether more readings may be stored. */
   public boolean allowsMore() {
     return stamped.getAsBoolean() && freeBytes >= keptBytes();

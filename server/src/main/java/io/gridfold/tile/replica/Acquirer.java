@@ -8,6 +8,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.peer.BulkCalls;
+import io.gridfold.store.IncomingFiles;
 import io.gridfold.store.StoredTile;
 import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
@@ -270,7 +271,8 @@ final class Acquirer {
 
     /**
      * Takes the peers in turn, from the one that sends this node the fewest copies. One connection
-     * carries only so much, and the quicker peer then sends more.
+     * carries only so much, and the quicker peer then sends more. A peer is asked again for as long
+     * as each attempt gets some file from it.
      */
     NodeId chooseSource() {
       Tile tile = replica.tile;
@@ -286,6 +288,10 @@ final class Acquirer {
       if (answering.isEmpty()) {
         answering.addAll(ordered);
       }
+      if (replica.lastSource instanceof NodeId last && answering.contains(last)) {
+        answering.retainAll(List.of(last));
+      }
+      replica.lastSource = null;
       if (replica.askedSources.containsAll(answering)) {
         replica.askedSources.clear();
       }
@@ -309,30 +315,25 @@ final class Acquirer {
           });
     }
 
-    /** Goes on if the incoming files match the manifest; see {@link Stores#verify}. */
-    void verify(byte[] manifest, Map<String, Integer> known, Consumer<Map<String, Integer>> then) {
-      onDisk(
-          () -> stores.verify(TileFolders.incoming(replica.tile.shape()), manifest, known), then);
-    }
-
     void install(byte[] manifest, long cut) {
-      verify(manifest, Map.of(), _ -> installVerified(manifest, cut));
+      String copy = TileFolders.incoming(replica.tile.shape());
+      install(() -> stores.install(copy, replica.folder(), manifest, this::reportDamage), cut);
     }
 
-    void installVerified(byte[] manifest, long cut) {
+    void install(IncomingFiles verified, long cut) {
+      install(() -> stores.install(verified, this::reportDamage), cut);
+    }
+
+    private void install(Supplier<TileStore> work, long cut) {
       onDisk(
-          () ->
-              stores.installVerified(
-                  TileFolders.incoming(replica.tile.shape()),
-                  replica.folder(),
-                  manifest,
-                  this::reportDamage),
+          work,
           installed -> {
-            copiesCounter.accept(1);
             if (replica.tile.incoming().contains(context.self())) {
               tiles.vouch(replica);
             }
             succeed(installed, cut);
+            // One that the buffer has passed meanwhile is still to be topped up.
+            copiesCounter.accept(replica.follower == null ? 0 : 1);
           });
     }
 
@@ -351,6 +352,7 @@ final class Acquirer {
     private void failOnDisk(RuntimeException failure) {
       if (failure instanceof DamagedFileException) {
         replica.releaseMapped();
+        replica.lastSource = null;
       } else if (opening.contains(replica)) {
         // Its files are sound, but their head must become segments.
         replica.triedOwnFiles = false;
@@ -368,6 +370,7 @@ final class Acquirer {
       }
       end();
       replica.releaseMapped();
+      replica.incoming = null;
       replica.damage = null;
       replica.damagedThrough = 0;
       hours.watch(replica, filled);

@@ -239,7 +239,9 @@ public final class Checkpointer {
       }
     }
     Tuning tuning = context.tuning();
-    boolean urgent = context.bufferFill() > 0.4 || !context.map().header().pressure().isEmpty();
+    boolean urgent =
+        Math.max(context.bufferFill(), tiles.reserve.bufferFill()) > 0.4
+            || !context.map().header().pressure().isEmpty();
     // While another replica holds most of the buffer, a checkpoint here would free nothing.
     long middleCut = (context.map().header().trim() + context.view().cut()) / 2;
     ToLongFunction<Dirty> age =

@@ -5,6 +5,8 @@ import java.util.function.Consumer;
 
 /** Has a peer read its copy of a tile through. */
 public interface CopyCheck {
-  /** Says whether it has done so by now, and has found it whole. It reads on in any case. */
+  /**
+   * Waits for that, and says whether it has found it whole. A peer that takes too long reads on.
+   */
   void verify(NodeId peer, int tile, Consumer<Boolean> then);
 }

@@ -37,9 +37,16 @@ final class CopyPass {
 
     void onWritten(int bytes);
 
+    /** One file is written and synced. */
+    default void onFetched(FileSize file) {}
+
     void onWhole();
 
     void onBroken(String why);
+
+    default void onDiskFull() {
+      onBroken("the disk is full");
+    }
 
     /** Such files are counted apart, and leave the page cache. Any thread may ask. */
     default boolean isOfAnOldHour() {
@@ -80,7 +87,9 @@ final class CopyPass {
   private final ArrayDeque<Step> unwritten = new ArrayDeque<>();
   private boolean prompt;
   private boolean writing;
-  private @Nullable String failure;
+
+  /** Tells the listener why the pass has failed, if it has. */
+  private @Nullable Runnable failure;
 
   /** Used by one task at a time. */
   private Disk.@Nullable Output output;
@@ -103,11 +112,11 @@ final class CopyPass {
   }
 
   /** Fetches all files but those that the folder has. */
-  void start(Set<FileSize> present) {
+  void start(Set<String> present) {
     for (int file = 0; file < source.offer.files().size(); file++) {
       FileSize size = source.offer.files().get(file);
       for (long at = 0;
-          at < Math.max(1, size.bytes()) && !present.contains(size);
+          at < Math.max(1, size.bytes()) && !present.contains(size.name());
           at += stepBytes) {
         unasked.add(new Step(file, at, (int) Math.min(stepBytes, size.bytes() - at)));
       }
@@ -134,9 +143,9 @@ final class CopyPass {
     if (writing) {
       return;
     }
-    if (failure instanceof String why) {
+    if (failure instanceof Runnable tell) {
       pace.onEnd();
-      context.loop().offload(context.env().catchUp(), this::closeFile, _ -> listener.onBroken(why));
+      context.loop().offload(context.env().catchUp(), this::closeFile, _ -> tell.run());
     } else if (!(unwritten.peek() instanceof Step next)) {
       pace.onEnd();
       listener.onWhole();
@@ -168,7 +177,7 @@ final class CopyPass {
     if (reply == null && step.tries < TRIES && listener.isWanted()) {
       ask(step);
     } else if (reply == null || reply.bytes().length != step.length || !listener.isWanted()) {
-      failure = "the copy from " + source.node + " broke off";
+      failure = () -> listener.onBroken("the copy from " + source.node + " broke off");
     } else {
       step.bytes = reply.bytes();
     }
@@ -178,9 +187,14 @@ final class CopyPass {
   private void onWritten(boolean hadRoom) {
     writing = false;
     if (hadRoom) {
-      listener.onWritten(unwritten.remove().length);
+      Step step = unwritten.remove();
+      listener.onWritten(step.length);
+      FileSize file = source.offer.files().get(step.file);
+      if (step.offset + step.length == file.bytes()) {
+        listener.onFetched(file);
+      }
     } else {
-      failure = "the disk is full";
+      failure = listener::onDiskFull;
     }
     goOn();
   }

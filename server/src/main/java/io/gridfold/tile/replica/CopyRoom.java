@@ -37,17 +37,23 @@ final class CopyRoom {
         || context.nowNanos() - last.offeredAtNanos > context.tuning().checkpointNanos();
   }
 
-  /** A copy that fits beside the replica's old files has its room until it {@link #end}s. */
+  /**
+   * A copy that goes beside the replica's old files has its room until it {@link #end}s. It takes
+   * their place if it would leave less room than the buffer takes, since the leader would then trim
+   * that past this node's other tiles.
+   */
   Fit claim(Replica replica, long copyBytes, long oldBytes, long freeBytes) {
     long roomBytes = roomBytes(freeBytes);
-    if (copyBytes <= roomBytes) {
-      shortages.remove(replica);
-      unwrittenBytes.put(replica, copyBytes);
-      return Fit.BESIDE_THE_OLD;
+    if (copyBytes - oldBytes > roomBytes) {
+      shortages.put(replica, new Shortage(copyBytes - oldBytes, context.nowNanos()));
+      return Fit.NOT;
     }
-    boolean replaces = copyBytes - oldBytes <= roomBytes;
-    shortages.put(replica, new Shortage(copyBytes - (replaces ? 0 : oldBytes), context.nowNanos()));
-    return replaces ? Fit.IN_PLACE_OF_THE_OLD : Fit.NOT;
+    shortages.remove(replica);
+    if (oldBytes > 0 && copyBytes > roomBytes - reserve.bufferBytes()) {
+      return Fit.IN_PLACE_OF_THE_OLD;
+    }
+    unwrittenBytes.put(replica, copyBytes);
+    return Fit.BESIDE_THE_OLD;
   }
 
   void onWritten(Replica replica, long bytes) {

@@ -21,9 +21,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -264,7 +264,7 @@ final class HourSharing {
             }
           };
       new CopyPass(context, pace, new CopyPass.Source(node, renamed), folder, 1, listener)
-          .start(files.stream().filter(file -> file.name().isEmpty()).collect(Collectors.toSet()));
+          .start(Set.of(""));
     }
   }
 }

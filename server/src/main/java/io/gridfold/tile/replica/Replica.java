@@ -5,6 +5,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.map.Shape;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
+import io.gridfold.store.IncomingFiles;
 import io.gridfold.tile.TileFolders;
 import io.gridfold.tile.follow.Follower;
 import java.util.ArrayList;
@@ -56,6 +57,12 @@ public final class Replica {
 
   /** The peers that it has asked for a copy, since it last had asked them all. */
   final List<NodeId> askedSources = new ArrayList<>(0);
+
+  /** The peer that sent its last files. It is asked first, since another's files would differ. */
+  @Nullable NodeId lastSource;
+
+  /** What its attempts at a copy have fetched so far. */
+  @Nullable IncomingFiles incoming;
 
   /** The copy that is under way, from its first bytes on. */
   @Nullable TileCopy copy;

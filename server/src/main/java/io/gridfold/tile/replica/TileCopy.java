@@ -1,25 +1,20 @@
 package io.gridfold.tile.replica;
 
-import io.gridfold.env.Disk;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.Peers;
-import io.gridfold.store.StoredTile;
+import io.gridfold.store.IncomingFiles;
 import io.gridfold.tile.TileFolders;
 import io.gridfold.tile.TileMessage.AskCopy;
 import io.gridfold.tile.TileMessage.CopyOffer;
 import io.gridfold.tile.TileMessage.FileSize;
 import io.gridfold.tile.replica.CopyPass.Source;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
- * Copies a peer's checkpoint of a tile, file by file. What the folder held goes only once the copy
- * beside it is verified, or the peer's, if the disk has no room for both.
+ * Copies those files of a peer's checkpoint that this node lacks. What the folder held goes only
+ * once the copy beside it is verified, or the peer's, if the disk is short of room.
  *
  * <p>A copy is <em>outrun</em> once the buffer has lost rows that came after its checkpoint. The
  * leader then closes the tile. The copy goes on, and ends with the files that the peer has written
@@ -36,15 +31,8 @@ final class TileCopy {
   private final CopyPace pace;
   private final CopyRoom room;
   private final CopyCheck check;
-  private final Disk disk;
   private final String folder;
-  private final StoredTile old;
-
-  /** The files that are whole in the folder. */
-  private final Set<FileSize> fetched = new LinkedHashSet<>();
-
-  /** Those of them that have been checked, with the checksums that they had. */
-  private final Map<String, Integer> verified = new HashMap<>();
+  private final IncomingFiles files;
 
   private long firstCut;
   private int wholePasses;
@@ -52,7 +40,7 @@ final class TileCopy {
   /** A pass may take as long as so many bytes do at the pace. */
   private long mostPacedBytes;
 
-  private record DiskUse(long oldBytes, long freeBytes) {}
+  private record DiskUse(Set<String> present, long outdatedBytes, long freeBytes) {}
 
   TileCopy(
       Context context, Acquirer.Attempt attempt, CopyPace pace, CopyRoom room, CopyCheck check) {
@@ -61,12 +49,17 @@ final class TileCopy {
     this.pace = pace;
     this.room = room;
     this.check = check;
-    disk = context.env().disk();
-    folder = TileFolders.incoming(attempt.replica.tile.shape());
-    old = new StoredTile(disk, attempt.replica.folder());
+    Replica replica = attempt.replica;
+    folder = TileFolders.incoming(replica.tile.shape());
+    files =
+        replica.incoming != null
+            ? replica.incoming
+            : new IncomingFiles(context.env().disk(), folder, replica.folder());
+    replica.incoming = files;
   }
 
   void start() {
+    files.forgetChecks();
     ask(attempt.chooseSource(), 1);
   }
 
@@ -101,52 +94,51 @@ final class TileCopy {
               } else if (isToppingUp() && tries < TRIES) {
                 context.loop().schedule(Acquirer.RETRY_NANOS, () -> ask(node, tries + 1));
               } else {
-                giveUp(node + " has offered no copy");
+                attempt.fail(node + " has offered no copy");
               }
             });
   }
 
   private void take(Source source) {
     firstCut = isToppingUp() ? firstCut : source.offer().cut();
-    fetched.retainAll(source.offer().files());
-    List<String> kept = fetched.stream().map(FileSize::name).toList();
-    verified.keySet().retainAll(kept);
     attempt.onDisk(
-        () -> {
-          disk.list(folder).stream()
-              .filter(name -> !kept.contains(name))
-              .forEach(name -> disk.delete(folder + "/" + name));
-          return new DiskUse(old.bytes(), disk.freeBytes());
-        },
+        () ->
+            new DiskUse(
+                files.turnTo(source.offer().manifest()),
+                files.outdatedBytes(),
+                context.env().disk().freeBytes()),
         use -> begin(source, use));
   }
 
   private void begin(Source source, DiskUse use) {
     long bytes =
         source.offer().files().stream()
-            .filter(file -> !fetched.contains(file))
+            .filter(file -> !use.present.contains(file.name()))
             .mapToLong(FileSize::bytes)
             .sum();
-    switch (room.claim(attempt.replica, bytes, use.oldBytes, use.freeBytes)) {
-      case BESIDE_THE_OLD -> fetch(source, pacedShare(bytes));
-      case IN_PLACE_OF_THE_OLD -> check.verify(source.node(), attempt.replica.id(), this::makeRoom);
+    switch (room.claim(attempt.replica, bytes, use.outdatedBytes, use.freeBytes)) {
+      case BESIDE_THE_OLD -> fetch(source, use.present, pacedShare(bytes));
+      case IN_PLACE_OF_THE_OLD ->
+          check.verify(source.node(), attempt.replica.id(), sound -> makeRoom(source, sound));
       case NOT -> giveUp("the disk has no room for its " + bytes + " bytes");
     }
   }
 
-  /** The old files may have the only sound copy of what is damaged at the source. */
-  private void makeRoom(boolean sourceIsSound) {
+  /**
+   * The old files may have the only sound copy of what is damaged at the source. The attempt keeps
+   * its turn meanwhile, so only a few tiles at a time are without files.
+   */
+  private void makeRoom(Source source, boolean sourceIsSound) {
     if (!sourceIsSound) {
-      giveUp("its old files stay until a peer has verified its copy");
+      attempt.fail("its old files stay until a peer has verified its copy");
       return;
     }
-    // Their room may come back only after some seconds.
     attempt.onDisk(
         () -> {
-          old.delete();
+          files.deleteOutdated();
           return true;
         },
-        _ -> attempt.fail("its old files were deleted, to make room for a copy"));
+        _ -> ask(source.node(), 1));
   }
 
   /**
@@ -159,17 +151,16 @@ final class TileCopy {
     return bytes <= mostPacedBytes ? 1 : (double) mostPacedBytes / (double) bytes;
   }
 
-  /**
-   * The buffer may pass the copy while it is verified too, and an installed one is not topped up.
-   */
+  /** The buffer may pass the copy while it is verified too. */
   private void finish(Source source) {
-    CopyOffer offer = source.offer();
-    attempt.verify(
-        offer.manifest(),
-        Map.copyOf(verified),
-        checksums -> {
-          verified.putAll(checksums);
-          topUpOr(source, () -> attempt.installVerified(offer.manifest(), offer.cut()));
+    attempt.onDisk(
+        files::verify,
+        ownAreSound -> {
+          if (ownAreSound) {
+            topUpOr(source, () -> attempt.install(files, source.offer().cut()));
+          } else {
+            ask(source.node(), 1);
+          }
         });
   }
 
@@ -182,7 +173,7 @@ final class TileCopy {
     }
   }
 
-  private void fetch(Source source, double pacedShare) {
+  private void fetch(Source source, Set<String> present, double pacedShare) {
     var listener =
         new CopyPass.Listener() {
           @Override
@@ -197,23 +188,34 @@ final class TileCopy {
           }
 
           @Override
+          public void onFetched(FileSize file) {
+            files.onFetched(file.name());
+            attempt.replica.lastSource = source.node();
+          }
+
+          @Override
           public void onWhole() {
-            fetched.addAll(source.offer().files());
             topUpOr(source, () -> finish(source));
           }
 
           @Override
           public void onBroken(String why) {
-            giveUp(why);
+            attempt.fail(why);
+          }
+
+          @Override
+          public void onDiskFull() {
+            giveUp("the disk is full");
           }
         };
-    new CopyPass(context, pace, source, folder, pacedShare, listener).start(fetched);
+    new CopyPass(context, pace, source, folder, pacedShare, listener).start(present);
   }
 
+  /** Other failures leave what has been fetched to the next attempt. */
   private void giveUp(String why) {
     attempt.onDisk(
         () -> {
-          disk.delete(folder);
+          files.deleteFetched();
           return true;
         },
         _ -> attempt.fail(why));
