@@ -103,7 +103,12 @@ public final class Region {
   }
 
   public Overlap overlap(Extent cell) {
-    return bounds().overlaps(cell) ? figure().overlap(cell) : Overlap.NONE;
+    Extent own = bounds();
+    if (!own.overlaps(cell)) {
+      return Overlap.NONE;
+    }
+    // A road lies within many cells, and surveying each would tell nothing.
+    return cell.contains(own) && !cell.equals(own) ? Overlap.SOME : figure().overlap(cell);
   }
 
   /** Drops the masked rows that it does not hold. They all lie in the cell. */

@@ -22,6 +22,7 @@ public final class CoreShare {
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long SLICE_NANOS = 100_000;
+  private static final long UNREAD = -1;
 
   /** Most of a longer one probably ran before the node was crowded. */
   private static final long LONGEST_SLICE_NANOS = 5 * MILLIS;
@@ -43,12 +44,14 @@ public final class CoreShare {
   /** Puts the calling thread under this share for good. */
   void join() {
     long[] sliceAtNanos = {clock.getAsLong()};
-    long[] usedNanos = {THREADS.getCurrentThreadCpuTime()};
+    long[] usedNanos = {UNREAD};
     Turn.follow(() -> {
       if (clock.getAsLong() - sliceAtNanos[0] >= SLICE_NANOS) {
         long beforeNanos = usedNanos[0];
-        usedNanos[0] = THREADS.getCurrentThreadCpuTime();
-        long untilNanos = pay(usedNanos[0] - beforeNanos);
+        // The thread's clock takes a system call, so it is read only while its time is charged.
+        usedNanos[0] = crowded.getAsBoolean() ? THREADS.getCurrentThreadCpuTime() : UNREAD;
+        long untilNanos =
+            pay(Math.min(beforeNanos, usedNanos[0]) == UNREAD ? 0 : usedNanos[0] - beforeNanos);
         while (mustPause(untilNanos)) {
           LockSupport.parkNanos(PAUSE_NANOS);
         }

@@ -51,6 +51,17 @@ class ManyRegionsTest {
     assertEquals(PARTS, await(askSegments()).join().totals().size());
   }
 
+  /** A small query stays at its gateway then, but these searches would queue there for seconds. */
+  @Test
+  void theyAreSpreadOverReplicasThatReplyAFewMillisecondsLater() {
+    makeTiles(1);
+    world.network().setDelay((_, _, _) -> 10 * MILLIS);
+    for (int request = 0; request < 10; request++) {
+      assertEquals(3, await(askSegments()).join().nodes());
+      world.runFor(SECONDS);
+    }
+  }
+
   @Test
   void oneThatGetsNoAnswerIsRefusedAtItsDeadline() {
     makeTiles(60);
