@@ -36,6 +36,9 @@ final class ExportText {
   /** The threads that encode Parquet spin for a while after each page. */
   private static final int PARQUET_PAGE_ROWS = 32_768;
 
+  /** Pages wait while a group of rows is compressed, in about a thirtieth of the heap. */
+  private static final int HEAP_BYTES_A_PAGE = 64 << 20;
+
   private static final List<String> FIELDS = List.of("sensor", "time", "lat", "lon", "value");
 
   private interface PageSink {
@@ -104,7 +107,7 @@ final class ExportText {
   static void writeParquet(Tags tags, InputStream csv, long cut, OutputStream out)
       throws IOException {
     try (var parquet = new ParquetOutput(out, cut, tags);
-        var encoder = new Pipeline(1)) {
+        var encoder = Pipeline.inOrder(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_PAGE, 1, 32))) {
       try {
         new Source(InputFormat.CSV, tags, csv, _ -> {})
             .forEachPage(

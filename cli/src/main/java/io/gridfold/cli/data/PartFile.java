@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 
@@ -19,6 +20,10 @@ import java.util.regex.Pattern;
  * later run can tell what a killed one left, and delete that. One thread uses it.
  */
 final class PartFile extends OutputStream {
+  /** The file is synced every few megabytes, and meanwhile the download goes on. */
+  private static final int WAITING_WRITES = 128;
+
+  private final Pipeline writes = Pipeline.inOrder(WAITING_WRITES);
   private final Path target;
   private final AtomicFile file;
   private final FileChannel lock;
@@ -50,18 +55,28 @@ final class PartFile extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) {
-    file.append(ByteBuffer.wrap(bytes, offset, length));
+    byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+    writes.submit(() -> file.append(ByteBuffer.wrap(copy)));
+  }
+
+  /** Throws if an earlier write has failed. */
+  @Override
+  public void flush() {
+    writes.await();
   }
 
   void commit() {
+    flush();
     file.commit();
   }
 
   /** Deletes the part, unless it was committed. */
   @Override
   public void close() throws IOException {
-    try (lock) {
-      file.close();
+    try (lock;
+        file;
+        writes) {
+      writes.settle();
     }
   }
 

@@ -17,12 +17,21 @@ public final class Pipeline implements AutoCloseable {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
   public Pipeline(int width) {
+    this(width, width);
+  }
+
+  /** One that runs its writes in order, and takes so many before a caller must wait. */
+  static Pipeline inOrder(int width) {
+    return new Pipeline(width, 1);
+  }
+
+  private Pipeline(int width, int atOnce) {
     if (width < 1) {
       throw new IllegalArgumentException("at least 1 write must be in flight, not " + width);
     }
     this.width = width;
     places = new Semaphore(width, true);
-    threads = Executors.newFixedThreadPool(width, Thread.ofPlatform().daemon().factory());
+    threads = Executors.newFixedThreadPool(atOnce, Thread.ofPlatform().daemon().factory());
   }
 
   /** Starts a write, as soon as there is a place for it. */
@@ -42,6 +51,12 @@ public final class Pipeline implements AutoCloseable {
   /** Returns once every write submitted so far has succeeded. */
   public void await() {
     acquire(width);
+    places.release(width);
+  }
+
+  /** Returns once no write runs, whatever has become of them. */
+  void settle() {
+    places.acquireUninterruptibly(width);
     places.release(width);
   }
 

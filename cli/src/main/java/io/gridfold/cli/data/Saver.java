@@ -131,6 +131,7 @@ final class Saver {
       out.flush();
       if (packed instanceof FastGzip compressed) {
         compressed.finish();
+        file.flush();
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();

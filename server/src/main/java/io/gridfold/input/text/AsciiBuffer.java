@@ -70,10 +70,11 @@ public final class AsciiBuffer {
     return tens | (twos - 10 * tens) << 8 | ZEROS;
   }
 
-  void dropTrailing(char c) {
-    while (bytes[size - 1] == c) {
-      size--;
-    }
+  /** Up to eight such digits of a number above 0, without the zeros at their end. */
+  void fraction(long number, int width) {
+    long word = eightDigits(number);
+    WORDS.set(bytes, size, word >>> (Long.SIZE - Byte.SIZE * width));
+    size += width - Long.numberOfLeadingZeros(word ^ ZEROS) / Byte.SIZE;
   }
 
   public byte[] toBytes() {

@@ -72,7 +72,7 @@ public final class Decimals {
         : new BigDecimal(e6, VALUE_SCALE).stripTrailingZeros().toPlainString();
   }
 
-  /** A plain decimal with no exponent and no trailing zeros. The scale is 1 to 18. */
+  /** A plain decimal with no exponent and no trailing zeros. The scale is 1 to 8. */
   static String format(long scaled, int scale) {
     var text = new AsciiBuffer(MAX_CHARS);
     write(text, scaled, scale);
@@ -91,7 +91,7 @@ public final class Decimals {
     }
     out.digits(whole, width);
     if (fraction != 0) {
-      out.put('.').digits(fraction, scale).dropTrailing('0');
+      out.put('.').fraction(fraction, scale);
     }
   }
 

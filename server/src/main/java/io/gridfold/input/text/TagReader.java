@@ -11,7 +11,8 @@ public final class TagReader {
   /** Stands for the choice of a text that has none. */
   public static final int BAD = -1;
 
-  private static final long TURN_E7 = Tag.DEGREES * 10_000_000L;
+  private static final long DEGREE_E7 = 10_000_000;
+  private static final long TURN_E7 = Tag.DEGREES * DEGREE_E7;
 
   /** Taken for one mark, such a list would match nothing. And -1,0 may be one number or two. */
   private static final Pattern OTHER_LIST = Pattern.compile("[,;]|\\d\\s++-?\\d");
@@ -82,7 +83,9 @@ public final class TagReader {
   }
 
   private int angle(char[] text, int from, int until) {
-    long degreesE7 = number(text, from, until, Decimals.DEGREE_SCALE);
+    int whole = wholeDegrees(text, from, until);
+    long degreesE7 =
+        whole >= 0 ? whole * DEGREE_E7 : number(text, from, until, Decimals.DEGREE_SCALE);
     for (long markE7 : unknownE7) {
       if (degreesE7 != Decimals.NOT_A_NUMBER && degreesE7 == markE7) {
         return Tag.NULL;
@@ -91,7 +94,16 @@ public final class TagReader {
     if (degreesE7 == Decimals.NOT_A_NUMBER || degreesE7 < 0 || degreesE7 > TURN_E7) {
       return BAD;
     }
-    return 1 + (int) number(text, from, until, 0) % Tag.DEGREES;
+    return 1 + (whole >= 0 ? whole : (int) number(text, from, until, 0)) % Tag.DEGREES;
+  }
+
+  /** Negative unless the text is up to three digits, as nearly every angle is. */
+  private static int wholeDegrees(char[] text, int from, int until) {
+    int degrees = until - from > 3 ? -1 : 0;
+    for (int at = from; at < until && degrees >= 0; at++) {
+      degrees = Times.isDigit(text[at]) ? 10 * degrees + text[at] - '0' : -1;
+    }
+    return degrees;
   }
 
   private static long number(char[] text, int from, int until, int scale) {
