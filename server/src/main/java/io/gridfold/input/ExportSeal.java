@@ -70,7 +70,9 @@ public final class ExportSeal {
       }
       var ordered = new RowsBuilder(page.size() + SEALING_ROWS);
       if (last.size() > 0) {
-        addAllButClosing(ordered, Rows.join(List.of(closing, page)), 0);
+        boolean isLong = page.size() >= heldRows;
+        ordered.add(closing, 0, isLong ? closing.size() : 0);
+        addAllButClosing(ordered, isLong ? page : Rows.join(List.of(closing, page)), 0);
         return ordered.build();
       }
       waiting.add(page);

@@ -101,7 +101,9 @@ public final class CsvExport {
             && name[offset] != BYTE_ORDER_MARK_START
             && (name[offset] < 0 || Character.isLetterOrDigit(name[offset]));
     for (int at = offset; at < offset + length; at++) {
-      plain &= name[at] != ',' && name[at] != '"' && name[at] != '\r' && name[at] != '\n';
+      if (name[at] <= ',') {
+        plain &= name[at] != ',' && name[at] != '"' && name[at] != '\r' && name[at] != '\n';
+      }
     }
     return plain;
   }

@@ -18,6 +18,12 @@ public final class AsciiBuffer {
   private byte[] bytes;
   private int size;
 
+  /** The text that can be repeated, and what it stands for. */
+  private int keptFrom;
+
+  private int keptLength;
+  private long keptKey;
+
   public AsciiBuffer(int capacity) {
     bytes = new byte[capacity + Long.BYTES];
   }
@@ -37,6 +43,34 @@ public final class AsciiBuffer {
   public void put(byte[] text, int offset, int length) {
     System.arraycopy(text, offset, bytes, size, length);
     size += length;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Notes that the text from a place on stands for a key, in place of any earlier note. */
+  void remember(long key, int from) {
+    keptKey = key;
+    keptFrom = from;
+    keptLength = size - from;
+  }
+
+  /** Adds that text again, and says whether it is this key's. */
+  boolean repeat(long key) {
+    if (keptLength == 0 || key != keptKey) {
+      return false;
+    }
+    put(bytes, keptFrom, keptLength);
+    return true;
+  }
+
+  /** As in 05.250. */
+  AsciiBuffer seconds(int whole, int millis) {
+    long point = ('.' - '0') * (1L << 16);
+    WORDS.set(bytes, size, (eightDigits(10_000L * whole + millis) >>> 16) + point);
+    size += 6;
+    return this;
   }
 
   /** A number that is not negative, padded with zeros. */

@@ -43,6 +43,7 @@ public final class Times {
   public static final long EARLY_BELOW_MILLIS = 315_532_800_000L;
 
   public static final long DAY_MILLIS = 86_400_000;
+  private static final int MINUTE_MILLIS = 60_000;
 
   public static final long NOT_A_TIME = Long.MIN_VALUE;
   public static final long NO_ZONE = Long.MIN_VALUE + 1;
@@ -90,6 +91,18 @@ public final class Times {
   }
 
   public static void write(AsciiBuffer out, long millis) {
+    long minute = Math.floorDiv(millis, MINUTE_MILLIS);
+    // Rows mostly come in order of time.
+    if (!out.repeat(minute)) {
+      int from = out.size();
+      writeMinute(out, millis);
+      out.remember(minute, from);
+    }
+    int ofMinute = Math.floorMod(millis, MINUTE_MILLIS);
+    out.seconds(ofMinute / 1000, ofMinute % 1000).put('Z');
+  }
+
+  private static void writeMinute(AsciiBuffer out, long millis) {
     LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(millis, DAY_MILLIS));
     if (date.getYear() >= 0 && date.getYear() <= 9999) {
       out.digits(date.getYear() / 100, 2);
@@ -98,8 +111,7 @@ public final class Times {
       date.toString().chars().forEach(c -> out.put((char) c));
     }
     int ofDay = (int) Math.floorMod(millis, DAY_MILLIS);
-    out.put('T').pairs(ofDay / 3_600_000, ofDay / 60_000 % 60, ofDay / 1000 % 60, ':');
-    out.put('.').digits(ofDay % 1000, 3).put('Z');
+    out.put('T').digits(ofDay / 3_600_000, 2).put(':').digits(ofDay / MINUTE_MILLIS % 60, 2).put(':');
   }
 
   /**
