@@ -56,8 +56,10 @@ record Transport(
               "(DELETE /v1/datasets/[^/?]+|PUT /v1/datasets/[^/?]+/(retention|erasures/[^/?]+)|POST /v1/loss/accept)(\\?.*)?");
     }
 
+    /** As CSV, that is. Pages have an end of their own. */
     boolean isExport() {
-      return path.matches("/v1/datasets/[^/?]+/readings(\\?.*)?");
+      return path.matches("/v1/datasets/[^/?]+/readings(\\?.*)?")
+          && !path.matches(".*[?&]format=pages(&.*)?");
     }
 
     static Request get(String path, boolean streamed) {

@@ -3,6 +3,7 @@ package io.gridfold.cli.data;
 import io.gridfold.cli.parquet.ParquetInput;
 import io.gridfold.client.Download;
 import io.gridfold.client.Gridfold;
+import io.gridfold.client.Query;
 import io.gridfold.input.ExportSeal;
 import io.gridfold.reading.Tags;
 import java.io.BufferedInputStream;
@@ -64,7 +65,11 @@ public final class ExportCommand implements Callable<Integer> {
         Saver.isStream(output) && format.needsBreakMark()
             ? (in, out) -> stream(client, format, in, out)
             : (in, out) -> copy(client, format, in, out);
-    Saver.save(() -> client.export(selection.query()), output, copy, keepsOld);
+    Query query =
+        format == ExportFormat.PARQUET
+            ? selection.query().with("format", "pages")
+            : selection.query();
+    Saver.save(() -> client.export(query), output, copy, keepsOld);
     if (!Saver.isStream(output)) {
       FileStamp.putIfSmall(output);
     }
@@ -122,11 +127,11 @@ public final class ExportCommand implements Callable<Integer> {
   private void copy(Gridfold client, ExportFormat format, Download in, OutputStream out)
       throws IOException {
     cut = in.cut();
-    var csv = new BufferedInputStream(in);
-    Tags exported = format == ExportFormat.CSV ? Tags.NONE : tagsOf(csv, client);
     if (format == ExportFormat.PARQUET) {
-      ExportText.writeParquet(exported, csv, cut, out);
+      ParquetExport.write(in, out);
     } else {
+      var csv = new BufferedInputStream(in);
+      Tags exported = format == ExportFormat.CSV ? Tags.NONE : tagsOf(csv, client);
       ExportText.write(format, exported, csv, out);
     }
   }

@@ -1,6 +1,5 @@
 package io.gridfold.cli.data;
 
-import io.gridfold.cli.parquet.ParquetOutput;
 import io.gridfold.input.Input;
 import io.gridfold.input.export.CsvExport;
 import io.gridfold.input.row.InputFormat;
@@ -33,12 +32,6 @@ import tools.jackson.core.json.JsonFactory;
 final class ExportText {
   private static final int PAGE_ROWS = 4096;
 
-  /** The threads that encode Parquet spin for a while after each page. */
-  private static final int PARQUET_PAGE_ROWS = 32_768;
-
-  /** Pages wait while a group of rows is compressed, in about a thirtieth of the heap. */
-  private static final int HEAP_BYTES_A_PAGE = 64 << 20;
-
   private static final List<String> FIELDS = List.of("sensor", "time", "lat", "lon", "value");
 
   private interface PageSink {
@@ -47,19 +40,19 @@ final class ExportText {
 
   private record Source(InputFormat format, Tags tags, InputStream in, Consumer<Rows> listener) {
     void forEachPage(PageSink sink) throws IOException {
-      forEachPage(PAGE_ROWS, sink);
-    }
-
-    void forEachPage(int pageRows, PageSink sink) throws IOException {
       Input.stream(
           format,
           InputOptions.of(Map.of(), tags).forStoredReadings(),
           in,
           () -> StoredReadings.CLOCK_MILLIS,
-          pageRows,
+          PAGE_ROWS,
           page -> {
             listener.accept(page.rows());
-            unchecked(sink, page.rows()).run();
+            try {
+              sink.take(page.rows());
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
           });
     }
   }
@@ -101,35 +94,6 @@ final class ExportText {
       }
       out.write(bytes, 0, kept);
     }
-  }
-
-  /** Converts a node's export of that cut. */
-  static void writeParquet(Tags tags, InputStream csv, long cut, OutputStream out)
-      throws IOException {
-    try (var parquet = new ParquetOutput(out, cut, tags);
-        var encoder = Pipeline.inOrder(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_PAGE, 1, 32))) {
-      try {
-        new Source(InputFormat.CSV, tags, csv, _ -> {})
-            .forEachPage(
-                PARQUET_PAGE_ROWS, rows -> encoder.submit(unchecked(parquet::write, rows)));
-      } finally {
-        // The file must not be closed under a page that is being written.
-        encoder.await();
-      }
-      parquet.finish();
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
-  }
-
-  private static Runnable unchecked(PageSink sink, Rows rows) {
-    return () -> {
-      try {
-        sink.take(rows);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    };
   }
 
   /** Whether a file is just what an export of its readings would be, and so holds nothing else. */

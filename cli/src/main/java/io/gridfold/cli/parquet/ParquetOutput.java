@@ -3,6 +3,7 @@ package io.gridfold.cli.parquet;
 import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
 import static dev.hardwood.metadata.RepetitionType.REQUIRED;
 
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.OutputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
@@ -31,6 +32,9 @@ public final class ParquetOutput implements AutoCloseable {
   static final String CUT_KEY = "gridfold.cut";
 
   private static final int FIELDS = 5;
+
+  /** Its threads spin while they wait for each other, and more than two gained no time. */
+  private final HardwoodContext context = HardwoodContext.create(2);
 
   private final ParquetFileWriter file;
   private final Tags tags;
@@ -70,7 +74,7 @@ public final class ParquetOutput implements AutoCloseable {
             .columnEncoding("lon", ColumnEncoding.PLAIN)
             .rowGroupBufferTargetBytes(groupBytes)
             .build();
-    file = ParquetFileWriter.create(new StreamFile(out), schema(tags), config);
+    file = ParquetFileWriter.create(new StreamFile(out), schema(tags), context, config);
     file.keyValueMetadata(CUT_KEY, Long.toString(cut));
   }
 
@@ -103,7 +107,8 @@ public final class ParquetOutput implements AutoCloseable {
       nulls[row] = choices[row] == Tag.NULL;
     }
     if (declared.isAngle()) {
-      batch.ints(FIELDS + tag, Arrays.stream(choices).map(choice -> choice - 1).toArray(), nulls);
+      Arrays.setAll(choices, row -> choices[row] - 1);
+      batch.ints(FIELDS + tag, choices, nulls);
     } else {
       var names = new byte[declared.choices()][];
       Arrays.setAll(names, choice -> declared.text(choice).getBytes(StandardCharsets.UTF_8));
@@ -125,8 +130,10 @@ public final class ParquetOutput implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    if (!finished) {
-      file.abort();
+    try (context) {
+      if (!finished) {
+        file.abort();
+      }
     }
   }
 

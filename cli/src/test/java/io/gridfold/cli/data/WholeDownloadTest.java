@@ -6,11 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
+import io.gridfold.api.Service;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.Query;
 import io.gridfold.input.CsvStream;
+import io.gridfold.input.export.BackupWriter;
+import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tags;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -56,11 +60,15 @@ class WholeDownloadTest {
 
   private static HttpServer startCuttingProxy() throws IOException {
     String whole = export(100);
-    byte[] part = whole.substring(0, whole.lastIndexOf("\"two")).getBytes(UTF_8);
+    byte[] text = whole.substring(0, whole.lastIndexOf("\"two")).getBytes(UTF_8);
     var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     proxy.createContext(
         "/",
         exchange -> {
+          byte[] part =
+              String.valueOf(exchange.getRequestURI().getQuery()).contains("format=pages")
+                  ? pagesWithoutEnd()
+                  : text;
           exchange.getResponseHeaders().add("Gridfold-Cut", "7");
           exchange.sendResponseHeaders(200, part.length);
           exchange.getResponseBody().write(part);
@@ -70,12 +78,25 @@ class WholeDownloadTest {
     return proxy;
   }
 
-  private static String export(int size) {
+  private static byte[] pagesWithoutEnd() {
+    var dataset = new Service.DatasetInfo("a", 0, 0, Tags.NONE);
+    var writer = new BackupWriter(new Service.Catalog(7, List.of(dataset)), true);
+    var bytes = new ByteArrayOutputStream();
+    bytes.writeBytes(writer.start());
+    bytes.writeBytes(writer.page("a", rows(100)));
+    return bytes.toByteArray();
+  }
+
+  private static Rows rows(int size) {
     var rows = new RowsBuilder(size);
     for (int n = 0; n < size; n++) {
       rows.add("two\nlines", Samples.START_MILLIS + n, n, n, n);
     }
+    return rows.build();
+  }
+
+  private static String export(int size) {
     var stream = new CsvStream(Tags.NONE);
-    return new String(stream.page(rows.build()), UTF_8) + new String(stream.end(), UTF_8);
+    return new String(stream.page(rows(size)), UTF_8) + new String(stream.end(), UTF_8);
   }
 }

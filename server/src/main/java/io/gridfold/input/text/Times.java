@@ -111,7 +111,11 @@ public final class Times {
       date.toString().chars().forEach(c -> out.put((char) c));
     }
     int ofDay = (int) Math.floorMod(millis, DAY_MILLIS);
-    out.put('T').digits(ofDay / 3_600_000, 2).put(':').digits(ofDay / MINUTE_MILLIS % 60, 2).put(':');
+    out.put('T')
+        .digits(ofDay / 3_600_000, 2)
+        .put(':')
+        .digits(ofDay / MINUTE_MILLIS % 60, 2)
+        .put(':');
   }
 
   /**
