@@ -3,7 +3,7 @@
     threads.py FOLDER STEP_SECONDS STEPS -- bin/gridfold bench --dir FOLDER --timeline 2s ...
 
 For each phase it prints each node's queries and all acknowledgements (p99/p99.9/worst in ms, and then -MISSED), and the good share of
-each line of the timeline that was between 0 and 100%. For the first node to restart, it prints when it logged each stage, and
+each line of the timeline that was between 0 and 100%. For each node that restarts it prints when it logged each stage, and for the last
 the tenths of a core that each kind of thread used in each step after its launch. With STEPS 0 it leaves those out.
 "sys" is the kernel's part of them all, and "peers" is the mean of the other nodes. The whole output is in FOLDER.txt.
 """
@@ -88,7 +88,8 @@ def main() -> None:
         time.sleep(0.5)
     with open(f"{folder}.txt") as output:
         print_clients(output.read())
-    for back in sorted(launches, key=lambda pid: launches[pid])[len(set(numbers.values())):][:1]:
+    restarted = sorted(launches, key=lambda pid: launches[pid])[len(set(numbers.values())):]
+    for back in restarted:
         launch = launches[back]
 
         def tenths(pid: int, kinds: list[str], index: int) -> float:
@@ -105,7 +106,7 @@ def main() -> None:
                     if at > 0:
                         stages.setdefault(stage, round(at, 1))
         print(*(f"{stage} {at}" for stage, at in stages.items()))
-        if steps:
+        if steps and back == restarted[-1]:
             kinds = [*KINDS, "stand"]
             for kind in [*kinds, "sys"]:
                 print(kind, *(f"{tenths(back, [kind], i):.0f}" for i in range(steps)))
