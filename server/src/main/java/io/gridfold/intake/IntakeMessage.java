@@ -72,8 +72,10 @@ public sealed interface IntakeMessage extends Message {
    * @param refusedBy the writer's incarnation, if it has not stored the batch and never will; else
    *     0
    * @param overloaded whether its flow has long been coming faster than it is stored
+   * @param waitNanos how long searches have lately waited for a core on the writer's node
    */
-  record Appended(long batch, int stream, long cut, long refusedBy, boolean overloaded)
+  record Appended(
+      long batch, int stream, long cut, long refusedBy, boolean overloaded, long waitNanos)
       implements IntakeMessage {}
 
   /**

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The arithmetic of one fresh-cut round. Its cut is at least the highest that some majority of the
@@ -58,6 +59,10 @@ final class Round {
       target = ofMajority == Long.MAX_VALUE ? target : Math.max(target, ofMajority);
     }
     return target;
+  }
+
+  Set<NodeId> repliers() {
+    return firstReplies.keySet();
   }
 
   boolean knows(NodeId voter, long cut) {

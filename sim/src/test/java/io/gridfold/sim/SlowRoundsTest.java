@@ -87,6 +87,16 @@ class SlowRoundsTest {
     assertTrue(asks > 1 && tookNanos < 100 * MILLIS, asks + " asks in " + tookNanos + " ns");
   }
 
+  /** Asking all voters after 5 ms, it would be twice a round. */
+  @Test
+  void aVoterWhoseRoundsAllTakeTenMillisecondsAsksOnlyAMajority() {
+    slowDown(voter, 10 * MILLIS);
+    rounds(voter, 10);
+    asks = 0;
+    rounds(voter, 20);
+    assertTrue(asks <= 24, asks + " asks");
+  }
+
   /** Makes the answers to the node late, and counts its asks. */
   private void slowDown(Member node, long nanos) {
     world

@@ -56,10 +56,10 @@ class WriteCreditTest {
   }
 
   /** As on machines that are short of cores. The tiles are not behind, but say so late. */
-  @Test
-  @ExpectedToFail("writes are refused")
-  void slowMessagesCostNoRows() {
-    scene = new Scene(1, Feed.settings(), 3);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 13})
+  void slowMessagesCostNoRows(int nodes) {
+    scene = new Scene(1, Feed.settings(), nodes);
     Feed feed = feed("d", 2 * LIMIT_ROWS_PER_SECOND, 0);
     scene.world.runFor(3 * SECONDS);
     scene
@@ -71,7 +71,11 @@ class WriteCreditTest {
                 ? 150 * MILLIS
                 : 0);
     scene.world.runFor(6 * SECONDS);
-    assertEquals(0, feed.refused(), () -> "writes are refused: " + feed);
+    assertEquals(0, feed.refused(), feed::toString);
+    feed.startCounting();
+    scene.world.runFor(2 * SECONDS);
+    assertTrue(feed.millis(0.99) <= 200, feed::toString);
+    finish(feed);
   }
 
   @ParameterizedTest

@@ -201,6 +201,7 @@ final class Dispatcher {
     long cut = appended.cut();
     boolean present = flight.state != State.RESTING && flight.ids.getLast() == appended.batch();
     listener.onLoad(flight.batch.flow(), appended.overloaded());
+    prefixes(flight).onWait(appended.stream(), appended.waitNanos());
     flight.holders.remove(appended.batch());
     flight.deliveries.onRefused(appended, context.nowNanos());
     if (cut > 0 && flight.deliveries.isFinal(cut)) {

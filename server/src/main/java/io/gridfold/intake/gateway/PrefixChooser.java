@@ -14,13 +14,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Draws an open stream at random, passing over silent and slow ones. A slow one gets a single batch
- * now and then, until it commits a few in a row in time. Owned by the main loop.
+ * now and then, until it commits a few in a row in time. One whose node is short of cores is drawn
+ * less often, which relieves that node at once and copies nothing. Owned by the main loop.
  */
 final class PrefixChooser {
   private static final Backoff TRY_AGAIN = new Backoff(Tuning.SECONDS, 10 * Tuning.SECONDS);
 
   /** A writer that stalls again and again is prompt with a batch that comes as a stall ends. */
   private static final int PROMPT_IN_A_ROW = 3;
+
+  /** A writer is busier than another if its searches wait so many times as long, past the noise. */
+  private static final double BUSIER = 1.4;
+
+  private static final long NOISE_NANOS = Tuning.MILLIS / 2;
+
+  /** One batch in so many stays with a busy writer, whose replies then say when it has room. */
+  private static final int STAYING = 20;
 
   private static final class Slow {
     final long sinceNanos;
@@ -40,11 +49,17 @@ final class PrefixChooser {
 
   private final Context context;
   private final Map<Integer, Slow> slow = new HashMap<>();
+  private final Map<Integer, Long> waitNanos = new HashMap<>();
   private List<StreamInfo> open = List.of();
   private long listedAtCut;
 
   PrefixChooser(Context context) {
     this.context = context;
+  }
+
+  /** Takes how long searches wait for a core on the node of the stream's writer. */
+  void onWait(int stream, long nanos) {
+    waitNanos.put(stream, nanos);
   }
 
   void onSlow(StreamInfo stream) {
@@ -73,11 +88,12 @@ final class PrefixChooser {
       listedAtCut = context.map().changedAt();
       open = context.map().openStreams().toList();
       slow.keySet().removeIf(stream -> !context.map().isOpen(stream));
+      waitNanos.keySet().removeIf(stream -> !context.map().isOpen(stream));
     }
     if (open.isEmpty()) {
       return null;
     }
-    StreamInfo drawn = draw(open);
+    StreamInfo drawn = drawCalm();
     if (rank(drawn, left, suspect) > 0) {
       var byRank =
           open.stream()
@@ -96,6 +112,20 @@ final class PrefixChooser {
       was.rest(context.nowNanos());
     }
     return drawn;
+  }
+
+  /** Where all the writers hold every chunk, another one would spare a node little. */
+  private StreamInfo drawCalm() {
+    StreamInfo drawn = draw(open);
+    if (open.size() > drawn.replicas().size() && context.env().random().nextInt(STAYING) > 0) {
+      return calmer(calmer(drawn, draw(open)), draw(open));
+    }
+    return drawn;
+  }
+
+  private StreamInfo calmer(StreamInfo drawn, StreamInfo other) {
+    long othersNanos = waitNanos.getOrDefault(other.id(), 0L) + NOISE_NANOS;
+    return waitNanos.getOrDefault(drawn.id(), 0L) > BUSIER * othersNanos ? other : drawn;
   }
 
   private StreamInfo draw(List<StreamInfo> streams) {

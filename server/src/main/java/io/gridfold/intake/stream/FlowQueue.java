@@ -73,8 +73,7 @@ final class FlowQueue {
       uncommitted--;
       committedAtNanos = context.nowNanos();
       commitNanos.add((double) Math.min(committedAtNanos - sinceNanos, MOST_CREDITED_NANOS));
-      // The extra quarter lets the credit grow even where commits take far longer than tiles.
-      throttle.setSpanNanos(lagNanos + (long) (commitNanos.get() * 5 / 4));
+      throttle.setSpanNanos(spanNanos());
       return isOverloaded();
     }
   }
@@ -91,6 +90,7 @@ final class FlowQueue {
   private final LinkedHashMap<Sender, Waiting> waiting = new LinkedHashMap<>();
   private final ArrayDeque<Debt> debts = new ArrayDeque<>();
   private int uncommitted;
+  private long replyNanos;
 
   /** The newest commit counts for an eighth. */
   private final FadingMean commitNanos = new FadingMean(7.5);
@@ -111,6 +111,19 @@ final class FlowQueue {
     lateTiles = new LateTiles(tuning);
     throttle = new Throttle(leastBytes, tuning.pageBytes(), lagNanos, context.nowNanos());
     committedAtNanos = context.nowNanos();
+  }
+
+  /**
+   * How long credit may be away: for the tiles' lag, a commit, and hearing from the tiles. That
+   * takes a round trip, and up to a beat at a relay. A second round trip stands for the replica's
+   * own hand-overs, which wait for a core as messages do. Without those, nodes that are short of
+   * cores would get the least credit, and spend the rest on refusals. The extra quarter lets the
+   * credit grow even where all that takes far longer than the tiles do.
+   */
+  private long spanNanos() {
+    long hearingNanos = 2 * replyNanos + context.view().cutGapNanos();
+    double awayNanos = Math.min(commitNanos.get() + (double) hearingNanos, MOST_CREDITED_NANOS);
+    return lagNanos + (long) (awayNanos * 5 / 4);
   }
 
   /** Takes a batch, unless there is no memory for it. */
@@ -210,6 +223,7 @@ final class FlowQueue {
   /** Earns back what the tiles have applied, and takes their load. */
   void settle(TileProgress progress) {
     long now = context.nowNanos();
+    replyNanos = progress.usualReplyNanos();
     lateTiles.settle(progress, flow.urgency());
     var tiles = new BitSet();
     while (debts.peek() instanceof Debt debt && debt.cut > 0 && isPaid(debt, progress)) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ final class TileProgress {
     /** Since when it has been asked in vain. */
     @Nullable Long silentSinceNanos;
 
+    /** How long its last reply took. */
+    long replyNanos;
+
     WriteBudget budget = WriteBudget.IDLE;
     boolean leftBehind;
     int unanswered;
@@ -58,6 +62,7 @@ final class TileProgress {
   private final Map<NodeId, Holder> holders = new HashMap<>();
 
   private long askedGroupsAtNanos;
+  private long usualReplyNanos;
 
   /** Since when other machines have been asked, if none of them has answered. */
   private @Nullable Long unansweredSinceNanos;
@@ -84,6 +89,7 @@ final class TileProgress {
         holder.silentSinceNanos = now;
       }
     }
+    timeReplies(byNode.keySet());
     if (byNode.keySet().stream().noneMatch(this::isRemote)) {
       unansweredSinceNanos = null;
     } else if (unansweredSinceNanos == null) {
@@ -96,6 +102,20 @@ final class TileProgress {
       askedGroupsAtNanos = now;
       askGroups(stream, byNode);
     }
+  }
+
+  private void timeReplies(Set<NodeId> asked) {
+    long[] nanos =
+        asked.stream()
+            .mapToLong(node -> holders.get(node) instanceof Holder holder ? holder.replyNanos : 0)
+            .sorted()
+            .toArray();
+    usualReplyNanos = nanos.length == 0 ? usualReplyNanos : nanos[(nanos.length - 1) / 2];
+  }
+
+  /** How long most nodes take to say how far they have come, which is no lag of their tiles. */
+  long usualReplyNanos() {
+    return usualReplyNanos;
   }
 
   /** A node whose relay has brought nothing for long is asked directly, and the relay is probed. */
@@ -138,7 +158,8 @@ final class TileProgress {
         }
       }
     }
-    boolean prompt = now - progress.ask().atNanos() < context.tuning().behindNanos() * 2 / 3;
+    holder.replyNanos = now - progress.ask().atNanos();
+    boolean prompt = holder.replyNanos < context.tuning().behindNanos() * 2 / 3;
     holder.leftBehind = !prompt || (holder.leftBehind && !progress.level());
   }
 

@@ -1,5 +1,6 @@
 package io.gridfold.intake.stream;
 
+import io.gridfold.env.FadingMean;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage.Appended;
@@ -39,20 +40,30 @@ final class WriterReplies {
    */
   private final Map<Sender, Long> refusedThrough = new HashMap<>();
 
+  private final FadingMean waitNanos = new FadingMean(2.0 * Tuning.SECONDS);
+  private long sampledAtNanos;
+
   WriterReplies(Context context) {
     this.context = context;
+    sampledAtNanos = context.nowNanos();
   }
 
   /** Gives the cut that added the batch, or 0 if one did but is no longer known. */
   void added(Sender sender, long cut, boolean overloaded) {
-    send(sender, new Appended(sender.batch, sender.stream, cut, 0, overloaded));
+    send(sender, new Appended(sender.batch, sender.stream, cut, 0, overloaded, usualWaitNanos()));
   }
 
   /** Promises that no cut has added this copy, or ever will. */
   void refuse(Sender sender, boolean overloaded) {
     send(
         sender,
-        new Appended(sender.batch, sender.stream, 0, context.view().incarnation(), overloaded));
+        new Appended(
+            sender.batch,
+            sender.stream,
+            0,
+            context.view().incarnation(),
+            overloaded,
+            usualWaitNanos()));
   }
 
   void tell(Sender sender, CreditReply.Kind kind, boolean overloaded) {
@@ -67,6 +78,14 @@ final class WriterReplies {
     }
     return before != null
         || (refusedThrough.get(sender.series()) instanceof Long last && sender.batch <= last);
+  }
+
+  private long usualWaitNanos() {
+    long now = context.nowNanos();
+    waitNanos.add(
+        (double) context.env().queryLoops().load().waitNanos(), (double) (now - sampledAtNanos));
+    sampledAtNanos = now;
+    return (long) waitNanos.get();
   }
 
   private void send(Sender sender, Appended reply) {

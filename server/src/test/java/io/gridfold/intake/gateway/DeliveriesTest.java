@@ -24,7 +24,7 @@ class DeliveriesTest {
     deliveries.onSent(2, 20, 0, 0);
 
     deliveries.onRefused(
-        new IntakeMessage.Appended(1, 1, 0, refusedBy, false), afterSeconds * SECONDS);
+        new IntakeMessage.Appended(1, 1, 0, refusedBy, false, 0), afterSeconds * SECONDS);
 
     assertEquals(earliestCut, deliveries.earliestCut(2, 25));
   }
@@ -35,7 +35,7 @@ class DeliveriesTest {
     var deliveries = new Deliveries();
     deliveries.onSent(1, 10, 0, 0);
     deliveries.onSent(1, 10, 0, SECONDS);
-    deliveries.onRefused(new IntakeMessage.Appended(1, 1, 0, 10, false), SECONDS);
+    deliveries.onRefused(new IntakeMessage.Appended(1, 1, 0, 10, false, 0), SECONDS);
     assertEquals(11, deliveries.earliestCut(-1, Long.MAX_VALUE), "it may be told 409");
     deliveries.onSent(2, 20, 0, SECONDS);
     assertEquals(11, deliveries.earliestCut(2, 25));
