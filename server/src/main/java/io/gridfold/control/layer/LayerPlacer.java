@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -84,26 +85,81 @@ public final class LayerPlacer {
     return kept;
   }
 
-  /** The tiles that a new placing would move, with their sets. Those of the busiest nodes lead. */
-  SequencedMap<Tile, List<NodeId>> moves(int dataset, List<Tile> layer) {
-    var used = new HashMap<NodeId, Double>();
-    layer.forEach(
-        tile -> tile.replicas().forEach(node -> used.put(node, placement.usedRoom(node, 0))));
-    List<List<NodeId>> placed = placeAnew(dataset, layer);
+  /**
+   * The first few tiles that can go towards a new placing now, with their sets. Those of the busiest
+   * nodes lead. That uses up the other placer.
+   */
+  SequencedMap<Tile, List<NodeId>> moves(
+      int dataset, List<Tile> layer, LayerPlacer other, Predicate<Tile> canGoOn, int most) {
+    List<List<NodeId>> placed = other.placeAnew(dataset, layer);
     ToDoubleFunction<Integer> relief =
         i ->
             layer.get(i).replicas().stream()
                 .filter(node -> !placed.get(i).contains(node))
-                .mapToDouble(node -> used.getOrDefault(node, 0.0))
+                .mapToDouble(this::usedRoom)
                 .max()
                 .orElse(0);
+    var order =
+        IntStream.range(0, layer.size())
+            .boxed()
+            .sorted(Comparator.comparingDouble(relief).reversed())
+            .toList();
     var moves = new LinkedHashMap<Tile, List<NodeId>>();
-    IntStream.range(0, layer.size())
-        .filter(i -> !layer.get(i).replicas().containsAll(placed.get(i)))
-        .boxed()
-        .sorted(Comparator.comparingDouble(relief).reversed())
-        .forEach(i -> moves.put(layer.get(i), placed.get(i)));
+    for (int i : order) {
+      Tile tile = layer.get(i);
+      List<NodeId> set = moves.size() < most ? towards(tile, placed.get(i)) : List.of();
+      if (!tile.replicas().containsAll(set) && canGoOn.test(tile)) {
+        moves.put(tile, set);
+        count(tile, set);
+      }
+    }
     return moves;
+  }
+
+  /**
+   * Gives the place of a tile's busiest nodes to those of the wanted that would be less busy with
+   * it, or have plenty of room. Any other move would cost more than it relieves.
+   */
+  private List<NodeId> towards(Tile tile, List<NodeId> wanted) {
+    Comparator<NodeId> idlestFirst = Comparator.comparingDouble(this::usedRoom);
+    var leaving = new ArrayList<>(tile.replicas());
+    leaving.removeAll(wanted);
+    leaving.sort(idlestFirst);
+    var set = new ArrayList<NodeId>();
+    for (NodeId node : wanted.stream().sorted(idlestFirst).toList()) {
+      if (tile.isHeldBy(node) || leaving.isEmpty()) {
+        set.add(node);
+      } else if (placement.usedRoom(node, coresOnArrival(tile))
+          < Math.max(Placement.BUSY_ROOM, usedRoom(leaving.getLast()))) {
+        set.add(node);
+        leaving.removeLast();
+      }
+    }
+    set.addAll(leaving);
+    return placement.mend(set).stream().sorted().toList();
+  }
+
+  /** The nodes that a tile leaves are spared its rows at once, but not its searches. */
+  private void count(Tile tile, List<NodeId> set) {
+    tile.replicas().stream()
+        .filter(node -> !set.contains(node))
+        .forEach(node -> placement.addTile(node, -placement.heatOf(tile).writing(), 0));
+    set.stream()
+        .filter(node -> !tile.isHeldBy(node))
+        .forEach(node -> placement.addTile(node, coresOnArrival(tile), 0));
+  }
+
+  /**
+   * While the queries' windows span an old tile and a new one, each query searches both, and its
+   * new node must ask an old one. That about doubles what the searches cost.
+   */
+  private double coresOnArrival(Tile tile) {
+    Heat heat = placement.heatOf(tile);
+    return heat.writing() + 2 * heat.searching() / Placement.COPIES;
+  }
+
+  private double usedRoom(NodeId node) {
+    return placement.usedRoom(node, 0);
   }
 
   private List<List<NodeId>> placeAnew(int dataset, List<Tile> old) {

@@ -223,15 +223,14 @@ public final class Retiler implements Policy {
     }
 
     private boolean move(List<Tile> layer, int most) {
-      var moves = LayerPlacer.of(context, heartbeats).moves(dataset, layer);
-      List<Tile> first = moves.keySet().stream().filter(this::canGoOn).limit(most).toList();
-      if (!first.isEmpty()) {
+      var moves =
+          LayerPlacer.of(context, heartbeats)
+              .moves(dataset, layer, LayerPlacer.of(context, heartbeats), this::canGoOn, most);
+      if (!moves.isEmpty()) {
         planned.repeat(
-            first,
-            this::takeOverMillis,
-            first.stream().map(tile -> Objects.requireNonNull(moves.get(tile))).toList());
+            List.copyOf(moves.keySet()), this::takeOverMillis, List.copyOf(moves.values()));
       }
-      return !first.isEmpty();
+      return !moves.isEmpty();
     }
 
     private long takeOverMillis(Tile tile) {

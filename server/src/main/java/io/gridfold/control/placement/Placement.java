@@ -41,6 +41,9 @@ public final class Placement {
 
   public static final int RESERVES_AFTER_MOVE = 2;
 
+  /** A node whose tiles take less of its room has plenty, however idle others are. */
+  public static final double BUSY_ROOM = 0.5;
+
   /** What a node's load is measured in. */
   public enum Measure {
     /** Shares of the node's cores. */

@@ -36,11 +36,6 @@ final class Balancer {
   private static final double ABOVE_MEAN = 1.2;
   private static final double MARGIN = 1.6;
 
-  /**
-   * A node whose tiles take less of its room loses none for their heat, however idle others are.
-   */
-  private static final double BUSY_ROOM = 0.5;
-
   private static final int TILES_TRIED = 4;
   private static final long RECENT_MILLIS = 3_600_000;
 
@@ -78,7 +73,7 @@ final class Balancer {
         nodes.stream()
             .filter(node ->
                 placement.load(node, measure) > Math.max(ABOVE_MEAN * mean, ratio() * least))
-            .filter(node -> measure == Measure.ROWS || placement.usedRoom(node, 0) > BUSY_ROOM)
+            .filter(node -> measure == Measure.ROWS || placement.usedRoom(node, 0) > Placement.BUSY_ROOM)
             .filter(ripe)
             .toList();
     if (overloaded.isEmpty()) {
@@ -98,7 +93,7 @@ final class Balancer {
       } else if (plan.measure(tile) == measure
           && tile.replicas().size() == Placement.COPIES
           && placement.heatOf(tile).writing() <= MovePlan.WARM_CORES
-          && (measure == Measure.HEAT || !(isTooYoung(tile) || isInWindows(tile)))) {
+          && (measure == Measure.HEAT ? !isCooling(tile) : !(isTooYoung(tile) || isInWindows(tile)))) {
         tile.replicas()
             .forEach(node -> movable.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile));
       }
@@ -162,6 +157,11 @@ final class Balancer {
         && (untilMillis == Box.FOREVER
             ? heat.writing() > 0
             : untilMillis > nowMillis - RECENT_MILLIS);
+  }
+
+  /** The windows are leaving a tile that was just closed, so a copy would come too late to pay. */
+  private boolean isCooling(Tile tile) {
+    return tile.box().untilMillis() < Box.FOREVER && isInWindows(tile);
   }
 
   private double ratio() {

@@ -172,6 +172,29 @@ class RetilerTest {
   }
 
   @Test
+  void aBusyNodeGetsNoTileFromOneThatIsNoBusier() {
+    start(30, LARGE_MIB, 60);
+    searchCores = 36;
+    run(2_400_000, 10);
+    List<Tile> before = open();
+    List<NodeId> old = holders(before);
+    join(30, 60, LARGE_MIB);
+    for (int second = 0; second < 60 && open().equals(before); second++) {
+      run(2_400_000, 1);
+    }
+
+    assertTrue(holders(open()).size() > 30);
+    for (Tile tile : open()) {
+      Tile last = before.stream().filter(one -> meet(tile, one)).findAny().orElseThrow();
+      assertTrue(tile.replicas().stream().filter(old::contains).allMatch(last::isHeldBy));
+    }
+    run(2_400_000, 300);
+    long onOld =
+        open().stream().flatMap(tile -> tile.replicas().stream()).filter(old::contains).count();
+    assertTrue(onOld <= 0.6 * 3 * open().size(), () -> onOld + " replicas are on old nodes");
+  }
+
+  @Test
   void rowsThatExpireAsFastAsTheyComeAreStillLoad() {
     start(3, LARGE_MIB, 12);
     keptRows = 100_000;

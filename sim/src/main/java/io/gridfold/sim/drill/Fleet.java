@@ -78,7 +78,7 @@ final class Fleet {
     startMillis = world.nowMillis();
     firstReadingMillis = startMillis - ageMillis;
     Batch first = nextBatch();
-    rig.insist("the first write", outcome -> rig.client().write(rig.anyNode(), first, outcome));
+    rig.insist("the first write", outcome -> rig.client().write(anyNode(), first, outcome));
     repeat(SECONDS * load.rowsPerRequest / load.rowsPerSecond, this::report);
     repeat(SECONDS / load.queriesPerSecond, this::ask);
   }
@@ -93,9 +93,15 @@ final class Fleet {
     if (forNanos > 0) {
       Box place = crowdedTown >= 0 && world.chance(0.5) ? inTheCrowd() : nearACar().bounds();
       Box box = place.during(world.nowMillis() - 2_000, world.nowMillis());
-      ask(rig.anyNode(), Scrutiny.CUT_ONLY, Buckets.of(box));
+      ask(anyNode(), Scrutiny.CUT_ONLY, Buckets.of(box));
       world.after(SECONDS / perSecond, () -> askMore(perSecond, forNanos - SECONDS / perSecond));
     }
+  }
+
+  /** Clients are not given the address of a new node before its first process exists. */
+  private Member anyNode() {
+    Member node = rig.anyNode();
+    return node.host().starts() > 0 ? node : anyNode();
   }
 
   private void repeat(long periodNanos, Runnable action) {
@@ -134,7 +140,7 @@ final class Fleet {
   private void send(Batch batch) {
     rig.client()
         .write(
-            rig.anyNode(),
+            anyNode(),
             batch,
             acknowledged -> {
               if (acknowledged) {
@@ -148,7 +154,7 @@ final class Fleet {
 
   private void ask() {
     ask(
-        rig.anyNode(),
+        anyNode(),
         asked++ % Math.ceilDiv(load.queriesPerSecond, CHECKS_PER_SECOND) == 0
             ? scrutiny
             : Scrutiny.CUT_ONLY,
@@ -207,7 +213,7 @@ final class Fleet {
     List<Buckets> all = List.of(Buckets.of(Box.ALL));
     rig.insist(
         "a query",
-        outcome -> rig.client().aggregate(rig.anyNode(), dataset, all, scrutiny, _ -> {}, outcome));
+        outcome -> rig.client().aggregate(anyNode(), dataset, all, scrutiny, _ -> {}, outcome));
     report.put("rows acknowledged", acknowledgedRows);
     report.put("queries answered", answered);
     report.put("queries refused", refused);

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.ClusterStatus.TileStatus;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
-import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.client.Rig;
@@ -153,9 +152,7 @@ class NewLayersTest {
     finish(fleet);
   }
 
-  /** About one seed in four fails, and any change of timing picks other ones. */
   @Test
-  @ExpectedToFail("queries are refused")
   void noJoinCostsAQuery() {
     for (int seed = 2; seed <= 21; seed++) {
       world = new World(seed);
