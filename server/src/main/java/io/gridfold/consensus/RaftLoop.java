@@ -51,6 +51,7 @@ final class RaftLoop implements RaftNodeExecutor {
   private final ElectionTimeout electionTimeout;
   private final Listener listener;
   private long readAtNanos;
+  private long taskBeganNanos;
   private long runningNanos;
   private long patientNanos;
   private boolean inTask;
@@ -82,6 +83,11 @@ final class RaftLoop implements RaftNodeExecutor {
   long timeoutClockMillis() {
     advance();
     return toMillis(patientNanos);
+  }
+
+  /** How long the present task has taken with its syncs, in MicroRaft's units. */
+  long taskMillis() {
+    return (loop.nanoTime() - taskBeganNanos) / (heartbeatNanos / HEARTBEAT_MILLIS);
   }
 
   /** Makes a whole time-out pass for MicroRaft, which then no longer holds to its leader. */
@@ -118,6 +124,7 @@ final class RaftLoop implements RaftNodeExecutor {
       return;
     }
     inTask = true;
+    taskBeganNanos = loop.nanoTime();
     callBack(() -> run(task));
     callBack(listener::afterTask);
     inTask = false;
