@@ -3,6 +3,7 @@ package io.gridfold.sim.drill;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
+import io.gridfold.api.Service;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.sim.check.Batch;
@@ -15,7 +16,9 @@ import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -48,6 +51,7 @@ final class Fleet {
   private final Scrutiny scrutiny;
   private final Dataset dataset;
   private final Questions questions;
+  private final Set<Member> gateways;
   private final long startMillis;
   private final long firstReadingMillis;
   private int crowdedTown = -1;
@@ -73,6 +77,7 @@ final class Fleet {
     this.rig = rig;
     this.load = load;
     world = rig.world();
+    gateways = new HashSet<>(rig.cluster().members());
     dataset = rig.history().dataset("speed");
     questions = new Questions(world);
     startMillis = world.nowMillis();
@@ -98,10 +103,13 @@ final class Fleet {
     }
   }
 
-  /** Clients are not given the address of a new node before its first process exists. */
+  /** A new node gets requests from the moment that it has joined, even if it is not yet ready. */
   private Member anyNode() {
     Member node = rig.anyNode();
-    return node.host().starts() > 0 ? node : anyNode();
+    if (node.service().map(Service::clusterId).isPresent()) {
+      gateways.add(node);
+    }
+    return gateways.contains(node) ? node : anyNode();
   }
 
   private void repeat(long periodNanos, Runnable action) {
