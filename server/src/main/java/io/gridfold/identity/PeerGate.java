@@ -230,6 +230,11 @@ public final class PeerGate {
         + " the folder is mounted, or give --seed with a node that runs";
   }
 
+  /** Whether it keeps a member out of Raft. That can stop the ledger after it has joined, too. */
+  public boolean awaitsOperator() {
+    return trials.obstacle() != null;
+  }
+
   /** Why a node that has not joined yet is waiting. */
   public String whyWaiting() {
     if (obstacle() instanceof String obstacle) {

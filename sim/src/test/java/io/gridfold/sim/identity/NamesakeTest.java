@@ -13,6 +13,7 @@ import io.gridfold.control.health.ControlMessage.TellReach;
 import io.gridfold.env.Message;
 import io.gridfold.intake.IntakeMessage.ChunkStored;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
+import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
@@ -244,6 +245,38 @@ class NamesakeTest {
     var listed = scene.call(emptied, Service::datasets);
     assertEquals(pair, !listed.isCompletedExceptionally());
     assertTrue(!pair || listed.join().datasets().size() == 1);
+  }
+
+  /** That one has rebooted, and needs the original's answer to its roll call. */
+  @Test
+  void aRunningOriginalSaysWhatToDoWhenOnlyOneMemberKnowsOfItsLostTwin() {
+    var scene = new Scene(1, 3);
+    // A process that began on an empty folder has no history to guard.
+    scene.nodes.forEach(node -> node.host().reboot());
+    scene.rig.health().await();
+    Member witness = scene.rig.health().inLedger("leader").getFirst();
+    Member original = scene.rig.health().inLedger("member").getFirst();
+    Member unaware = scene.rig.health().inLedger("member").getLast();
+    var network = scene.world.network();
+    network.isolate(List.of(original.host()));
+    network.setFilter((_, _, message) -> !(message instanceof LeaderMessage.Join));
+    Member twin = scene.copy(original, "b", scene.contacts(""));
+    scene.world.runFor(2 * SECONDS);
+    network.isolate(List.of(unaware.host()));
+    network.setFilter((_, _, _) -> true);
+    scene.world.runFor(SECONDS);
+
+    scene.rig.cluster().remove(twin);
+    witness.host().reboot();
+    network.heal();
+    network.isolate(List.of(unaware.host()));
+    scene.world.runFor(10 * SECONDS);
+    assertTrue(original.waitsWith("never made"), Scene.service(original)::whyUnready);
+
+    network.heal();
+    OldDisk.watch(scene.world, original);
+    scene.rig.health().await();
+    scene.assertServe(scene.nodes);
   }
 
   static LongStream seeds() {
