@@ -77,7 +77,7 @@ On three nodes the others had no advice, so they sent no header and no name. Eve
 - **The pace** had to be 1.5, since at 1.25 a node beside 16 busy threads is not ready in the 45 s that `BusyCoresTest` allows. It gains nothing without early clients, and the [quiet runs](#against-051) with it caught up later, perhaps for their shared disk.
 - **Old versions.** A replica keeps each for two seconds after applying it, which is six seconds of the feed while it catches up. Dropping them sooner did not show in the collector's time.
 - **Passing over a starting writer** is worth having. But it changes the draw of streams in every simulated cluster, and `BeatTest`, `SlowTileTest`, `LastCopyTest`, seed 39 of the erasing drill and seeds 32 and 36 of `NamesakeTest` then failed.
-  `LastCopyTest` needs a lucky draw. In `NamesakeTest` two members wait for each other's roll call for ever, **which was not traced, and may be a fault that the usual seeds miss.** Nor were the others.
+  `LastCopyTest` needs a lucky draw. In `NamesakeTest` two members wait for each other's roll call for ever, which was [traced later on another seed](seeds-that-flipped.md#a-ledger-that-waited-in-silence). The others were not.
 - **Holding the first scrub** until the node is ready was written, and dropped untimed.
 
 A cold gateway still cannot take a third of 3 x. In the simulation its own clients wait up to 2 s for the first three seconds, at any pace.

@@ -130,12 +130,12 @@ A gateway drew three streams, and left one whose writer's searches waited 1.4 ti
 
 ### Taken back
 
-The choice of voters and of writers is [out of the product again](../experiments/thirty/prompt-voters-and-calm-writers.patch). With both, four cases of the simulation failed: seed 86 of `WriteCreditTest`, two of `SlowCopyTest`, and the joins of `NewLayersTest`.
+The choice of voters and of writers was taken out of the product again. With both, four cases of the simulation failed: seed 86 of `WriteCreditTest`, two of `SlowCopyTest`, and the joins of `NewLayersTest`.
 Without either one, two or three of them still failed. Without both, those four passed, but two others failed: a backfill beside the live feed took 202 ms where 200 are allowed, and a late feed after a flood gave a p99 of 640 ms.
-So [the longer span](../experiments/thirty/longer-span-of-credit.patch) went too, with its test. Slow messages alone can therefore still get writes refused.
+So the longer span went too, with its test.
 
 **That is probably the luck of their seeds, and no fault of the changes.** On eight other seeds the joins refused a query three times with them and twice without, and one of the copies was outrun once without them and never with.
-So these tests guard promises that the product keeps only for most seeds, and any change of timing can turn them. Find those three causes, and then put the patches back. The runs above that name 4783d254 or the three changes had it.
+So these tests guard promises that the product keeps only for most seeds, and any change of timing can turn them. [The causes were found later](seeds-that-flipped.md), and all three changes are back. The runs above that name 4783d254 or the three changes had it.
 
 ## What failed
 
