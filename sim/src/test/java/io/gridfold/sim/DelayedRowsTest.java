@@ -37,7 +37,7 @@ class DelayedRowsTest {
     delayed.startCounting();
     scene.world.runFor(4 * SECONDS);
     int left = LIMIT_ROWS_PER_SECOND - LIVE_ROWS_PER_SECOND;
-    assertTrue(delayed.acknowledgedRows() >= 0.7 * 4 * left, delayed::toString);
+    assertTrue(delayed.acknowledgedRows() >= 0.85 * 4 * left, delayed::toString);
     assertEquals(0, live.refused(), live::toString);
     assertTrue(live.millis(0.99) <= 200, live::toString);
     delayed.stop();
