@@ -8,7 +8,7 @@ So each was traced, by running the test on many seeds and reading the first fail
 | `NewLayersTest`: a join refuses a query | 10 of 24 seeds | **The test.** Its client sent to a new node from the moment that the test had decided to start it. In the traces that were read, the node had no process yet, or had not joined | The client sends to it once it has joined, ready or not. 0 of 21 |
 | `WriteCreditTest`: 503 in place of 429 on slow disks | 4 of 40 seeds lose their leader, and one of them for long enough to fail | **A storm of elections** | An election waits by its own syncs |
 | `NamesakeTest`: the cluster never heals | 1 of 200 | **A node that waited for an operator did not say so** | It says so |
-| two of `SlowCopyTest` | | A copy under late rows ends only just in time | [Copies were rebuilt](README.md) |
+| two of `SlowCopyTest` | | A copy under late rows ends only just in time | [Copies were rebuilt](keeping-a-node-within-reach.md) |
 
 **My wrong guess** had been that the join's refusal came of the hand-over of tiles, and the known issues said so. Nobody had looked at its time, which is 30 s before any tile moves.
 
