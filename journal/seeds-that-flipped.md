@@ -9,6 +9,7 @@ So each was traced, by running the test on many seeds and reading the first fail
 | `WriteCreditTest`: 503 in place of 429 on slow disks | 4 of 40 seeds lose their leader, and one of them for long enough to fail | **A storm of elections** | An election waits by its own syncs |
 | `NamesakeTest`: the cluster never heals | 1 of 200 | **A node that waited for an operator did not say so** | It says so |
 | two of `SlowCopyTest` | | A copy under late rows ends only just in time | [Copies were rebuilt](keeping-a-node-within-reach.md) |
+| a third, which flipped on top of that | 2 of 6 | While a copy ends, late rows have a page of credit at each writer. Three small batches in a row drew one writer, and the third was refused | Late rows and history take the streams in turn. 1 of 8 other seeds still fails, which was not traced |
 
 **My wrong guess** had been that the join's refusal came of the hand-over of tiles, and the known issues said so. Nobody had looked at its time, which is 30 s before any tile moves.
 

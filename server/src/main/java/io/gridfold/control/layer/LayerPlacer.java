@@ -86,8 +86,8 @@ public final class LayerPlacer {
   }
 
   /**
-   * The first few tiles that can go towards a new placing now, with their sets. Those of the busiest
-   * nodes lead. That uses up the other placer.
+   * The first few tiles that can go towards a new placing now, with their sets. Those of the
+   * busiest nodes lead. That uses up the other placer.
    */
   SequencedMap<Tile, List<NodeId>> moves(
       int dataset, List<Tile> layer, LayerPlacer other, Predicate<Tile> canGoOn, int most) {

@@ -73,7 +73,8 @@ final class Balancer {
         nodes.stream()
             .filter(node ->
                 placement.load(node, measure) > Math.max(ABOVE_MEAN * mean, ratio() * least))
-            .filter(node -> measure == Measure.ROWS || placement.usedRoom(node, 0) > Placement.BUSY_ROOM)
+            .filter(node ->
+                measure == Measure.ROWS || placement.usedRoom(node, 0) > Placement.BUSY_ROOM)
             .filter(ripe)
             .toList();
     if (overloaded.isEmpty()) {
@@ -93,7 +94,9 @@ final class Balancer {
       } else if (plan.measure(tile) == measure
           && tile.replicas().size() == Placement.COPIES
           && placement.heatOf(tile).writing() <= MovePlan.WARM_CORES
-          && (measure == Measure.HEAT ? !isCooling(tile) : !(isTooYoung(tile) || isInWindows(tile)))) {
+          && (measure == Measure.HEAT
+              ? !isCooling(tile)
+              : !(isTooYoung(tile) || isInWindows(tile)))) {
         tile.replicas()
             .forEach(node -> movable.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile));
       }

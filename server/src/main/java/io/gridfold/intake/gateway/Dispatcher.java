@@ -313,7 +313,8 @@ final class Dispatcher {
   }
 
   private PrefixChooser prefixes(Flight flight) {
-    return choosers.computeIfAbsent(flight.batch.flow().urgency(), _ -> new PrefixChooser(context));
+    return choosers.computeIfAbsent(
+        flight.batch.flow().urgency(), urgency -> new PrefixChooser(context, urgency));
   }
 
   private void reassign(Flight flight) {

@@ -1,5 +1,6 @@
 package io.gridfold.intake.gateway;
 
+import io.gridfold.admission.Flow.Urgency;
 import io.gridfold.env.Backoff;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
@@ -50,11 +51,20 @@ final class PrefixChooser {
   private final Context context;
   private final Map<Integer, Slow> slow = new HashMap<>();
   private final Map<Integer, Long> waitNanos = new HashMap<>();
+
+  /**
+   * Old rows may have only each writer's least credit, as while a tile is copied. Random draws
+   * would use up one writer's and leave the others'.
+   */
+  private final boolean inTurn;
+
+  private int turn = -1;
   private List<StreamInfo> open = List.of();
   private long listedAtCut;
 
-  PrefixChooser(Context context) {
+  PrefixChooser(Context context, Urgency urgency) {
     this.context = context;
+    inTurn = !urgency.isRecent();
   }
 
   /** Takes how long searches wait for a core on the node of the stream's writer. */
@@ -93,7 +103,7 @@ final class PrefixChooser {
     if (open.isEmpty()) {
       return null;
     }
-    StreamInfo drawn = drawCalm();
+    StreamInfo drawn = inTurn ? takeTurn() : drawCalm();
     if (rank(drawn, left, suspect) > 0) {
       var byRank =
           open.stream()
@@ -112,6 +122,11 @@ final class PrefixChooser {
       was.rest(context.nowNanos());
     }
     return drawn;
+  }
+
+  private StreamInfo takeTurn() {
+    turn = turn < 0 ? context.env().random().nextInt(open.size()) : (turn + 1) % open.size();
+    return open.get(turn);
   }
 
   /** Where all the writers hold every chunk, another one would spare a node little. */

@@ -27,7 +27,7 @@ class CoolingTilesTest {
   @CsvSource({"1, false", "120, true"})
   void aTileThatTheWindowsAreLeavingIsNotCopiedForItsHeat(int minutesClosed, boolean copied) {
     leader.nowNanos = 24 * 3_600 * SECONDS;
-    long closedMillis = (leader.nowNanos - minutesClosed * 60 * SECONDS) / MILLIS;
+    long closedMillis = (leader.nowNanos - minutesClosed * 60L * SECONDS) / MILLIS;
     leader.commit(draft -> {
       nodes.forEach(node -> draft.nodes.add(FakeLeader.node(node, node.name(), 13_312)));
       int dataset = draft.addDataset("cars");
