@@ -10,7 +10,7 @@ from harness.trial import Verdict, run
 
 def trial() -> Verdict:
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:5])
-    return verdict([chaos("--seed=105 --nodes=7 --zones --seconds=180"
+    return verdict([chaos("--seed=105 --nodes=7 --zones=true --seconds=180"
                           " --faults=lose-two,lose-zone,join,hand-over,drain,cancel-drain,loss-amid-drain")])
 
 

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Upgrades three loaded nodes under TLS by the changelog's steps, and compares every reading with what was sent.
 
-    experiments/upgrade/check.py OLD_LAUNCHER NEW_LAUNCHER [--memory 1g] [--seconds 30] [--plant]
+    experiments/upgrade/check.py OLD_LAUNCHER NEW_LAUNCHER [--memory 1g] [--seconds 30]
 
 It also restores the old release's backup file and repository in the new one, and goes back by that file.
---plant leaves one reading out of what is expected, so the check must fail. It uses the ports 8400-8402 and 7400-7402.
+It uses the ports 8400-8402 and 7400-7402.
 """
 import argparse
 import contextlib
@@ -105,8 +105,8 @@ def draw(dataset: str, count: int, oldest: int) -> list[Row]:
     def near(middle: float) -> Decimal:
         return Decimal(f"{random.gauss(middle, random.choice([0.01, 0.3])):.7f}")
 
-    return [Row(f"car-{int(random.paretovariate(0.4)) % 50_000}-{next(serial) % 997}", now - random.randrange(oldest), near(52.5), near(13.4),
-                Decimal(f"{random.uniform(-5, 130):.3f}"),
+    return [Row(f"car-{int(random.paretovariate(0.4)) % 50_000}-{random.randrange(999)}", now - random.randrange(oldest),
+                near(52.5), near(13.4), Decimal(f"{random.uniform(-5, 130):.3f}"),
                 (random.choice(["", str(random.randrange(360))]), random.choice(["", "car", "truck"])) if dataset == tagged else ())
             for _ in range(count)]
 
@@ -142,22 +142,24 @@ def feed() -> Iterator[None]:
 
 
 def exported(node: int, dataset: str) -> list[Row]:
-    cells = (line.split(",") for line in must(node, "GET", f"/v1/datasets/{dataset}/readings").splitlines()[1:])
-    return [Row(c[0], round(datetime.fromisoformat(c[1]).timestamp() * 1000), Decimal(c[2]), Decimal(c[3]), Decimal(c[4]), tuple(c[5:]))
-            for c in cells]
+    lines = (line.split(",") for line in must(node, "GET", f"/v1/datasets/{dataset}/readings").splitlines()[1:])
+    return [Row(sensor, round(datetime.fromisoformat(at).timestamp() * 1000), Decimal(lat), Decimal(lon), Decimal(value), tuple(tags))
+            for sensor, at, lat, lon, value, *tags in lines]
 
 
 def compare(what: str, expected: dict[str, set[Row]]) -> None:
     for dataset, rows in expected.items():
         found = exported(random.randrange(3), dataset)
-        assert len(found) == len(rows) - options.plant and set(found) == rows, (
+        assert len(found) == len(rows) and set(found) == rows, (
             what, dataset, len(found), len(rows), list(rows - set(found))[:3], list(set(found) - rows)[:3])
         for i, corner in enumerate(random.sample(found, 12)):
             size, end = Decimal(random.choice(["0.002", "0.05", "1"])), corner.millis + random.choice([5_000, DAY, 9 * DAY])
-            values = [r.value for r in rows if 0 <= r.lon - corner.lon <= size and 0 <= r.lat - corner.lat <= size and corner.millis <= r.millis < end]
+            values = [row.value for row in rows
+                      if 0 <= row.lon - corner.lon <= size and 0 <= row.lat - corner.lat <= size and corner.millis <= row.millis < end]
             query = f"bbox={corner.lon},{corner.lat},{corner.lon + size},{corner.lat + size}&from={corner.millis}&to={end}"
             [got] = json.loads(must(i % 3, "GET", f"/v1/datasets/{dataset}/aggregate?{query}"), parse_float=Decimal)["windows"]
-            assert [got[key] for key in ("count", "sum", "min", "max")] == [len(values), sum(values), min(values), max(values)], (what, query, got)
+            due = {"count": len(values), "sum": sum(values), "min": min(values), "max": max(values)}
+            assert due.items() <= got.items(), (what, query, got, due)
     listed = {one["name"]: one for one in json.loads(must(0, "GET", "/v1/datasets"))["datasets"]}
     assert listed["kept"]["retention_ms"] == 30 * DAY, listed
     print(f"{what}: {sum(map(len, expected.values())):,} readings and {12 * len(expected)} answers are as sent", flush=True)
@@ -168,12 +170,10 @@ parser.add_argument("old")
 parser.add_argument("new")
 parser.add_argument("--memory", default="512m")
 parser.add_argument("--seconds", type=int, default=15, help="of feed, before and after the upgrade")
-parser.add_argument("--plant", action="store_true")
 options = parser.parse_args()
 signal.signal(signal.SIGTERM, signal.default_int_handler)
 old, new = options.old, options.new
 sent: dict[str, set[Row]] = {"speed": set(), "kept": set()}
-serial = iter(range(1 << 60))
 tagged = "speed" if knows(old, "import", "--tag") else ""
 has_repositories = knows(old, "backup", "--keep")
 

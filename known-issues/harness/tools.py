@@ -68,6 +68,13 @@ def bench(options: str) -> list[Step]:
             for step in result["steps"] + result["drills"]]
 
 
+def bench_on_machines(options: str) -> list[Step]:
+    """For a cluster that you have started. Run the script on each machine that makes load, with --url=, --part= and --meet=."""
+    if not CONTROL and not any(word.startswith("--url=") for word in sys.argv):
+        raise NoTrial("this needs a large cluster's --url=")
+    return bench(f"--preload=0s --retention=21m {options}")
+
+
 def chaos(options: str) -> list[str]:
     return broken_promises(_run("chaos", f"{options} --dir={new_folder()}/run {TINY_CHAOS if CONTROL else ''}"))
 
