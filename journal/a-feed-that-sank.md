@@ -41,6 +41,19 @@ So the lag stays, but each node now reports its own, for its middle tile, in its
 A flow is never slowed for queries below a quarter over its usual rate. That rate was learnt while queries had room, and they have most room [when the feed has stopped](a-stall-at-four-times.md). After a stall of 25 s it was a tenth of the true one, just as the backlog came.
 No writer asks in such a gap, so it is one long sample. A sample now counts for a second at most.
 
+## On 30 machines again
+
+With this change, 18 x ran for eight minutes. Then three machines fell to a third of their speed, a backlog formed, and **the feed sank again:** to two fifths after 100 s, and later to between 15 and 30%. That is one run, and nothing recorded which load held the delayed flow.
+
+| a node's mean | before | 100 s later |
+| --- | --- | --- |
+| thousand rows acknowledged a second; thousand side rows stored | 240; 7 | 100; 55 |
+| search threads that are busy, of four | 0.6 | 1.3 to 1.5 |
+| idle cores | 1.3 | 0.7 |
+
+The mean misleads. A third of the nodes had 2 to 3 search threads busy and 0.3 to 0.7 cores idle, and a tenth of all queries were refused. Every batch touches their tiles, so they pace the whole feed, and the idle cores are elsewhere.
+By the profile, applying, folding, building and collecting took 0.6 cores for those 100,000 rows, and I guess twice that on the busy nodes. The whole feed would then need 1.7 cores more there. So what is left is probably the price of disorder, and no longer the controller.
+
 ## What is left
 
 - **Rows that come in no order cost about three times as much.** A cluster with less room than that does not work off a backlog which its client has scrambled, whatever it admits.

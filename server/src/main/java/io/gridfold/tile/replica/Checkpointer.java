@@ -131,7 +131,7 @@ public final class Checkpointer {
     stores.tick();
     var held = tiles.awake().stream().filter(replica -> replica.follower != null).toList();
 
-    choose(stores.isBuildingMuch(), running.isEmpty() && stores.needsCheckpoint());
+    choose(stores.isBuildingMuch(), stores.needsCheckpoint());
     trimVersions(held);
     if (unfoldedFill() >= WriteBudget.RECENT_ONLY_FILL) {
       // Open tails would otherwise wait for the very rows that they keep out.
@@ -227,7 +227,9 @@ public final class Checkpointer {
     // After a start searches crowd the cores because they read files, which only the loads will
     // end.
     boolean loading = context.peers().isStarting(context.self()) && stores.coldRanks() != 0;
-    var backlogs = new Backlogs(foldingDue, loading ? 1 : Math.clamp(due - 1, 0, 1));
+    // No bin can close until a full pool has room, and searches grow dearer meanwhile.
+    double buildingDue = loading ? 1 : Math.clamp(due - 1, crowded ? 0.5 : 0, 1);
+    var backlogs = new Backlogs(foldingDue, buildingDue);
     context.env().queryLoops().load().setBacklogs(backlogs);
     if (dirty.isEmpty() || running.size() >= AT_ONCE || !mayWrite()) {
       return;
@@ -253,7 +255,7 @@ public final class Checkpointer {
     long dueNanos = tuning.checkpointNanos() / 16 * (9 + oldest.replica.id() % 8);
     if (memoryDue > 1) {
       start(Collections.max(dirty, Comparator.comparingLong(Dirty::bytes)).replica);
-    } else if (crowded) {
+    } else if (crowded && running.isEmpty()) {
       start(Collections.max(dirty, Comparator.comparingLong(Dirty::unsavedRows)).replica);
     } else if (age.applyAsLong(oldest) > (busy && !urgent ? dueNanos * 3 / 2 : dueNanos)) {
       start(oldest.replica);
