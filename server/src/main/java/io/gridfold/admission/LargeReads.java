@@ -3,6 +3,7 @@ package io.gridfold.admission;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
+import io.gridfold.env.Tuning;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
@@ -15,6 +16,7 @@ import java.util.function.LongSupplier;
 public final class LargeReads {
   private static final long LONGEST_SAMPLE_NANOS = SECONDS;
   private static final long REPORT_NANOS = 100 * MILLIS;
+  private static final long LONGEST_GAP_NANOS = 500 * MILLIS;
   private static final int MOST = 2_048;
   private static final int SAMPLES = 32;
 
@@ -30,6 +32,15 @@ public final class LargeReads {
     this.cores = cores;
     refusedAtNanos = clock.getAsLong() - Overload.CALM_NANOS;
     othersFullAtNanos = refusedAtNanos;
+  }
+
+  /**
+   * Whether a read that is past its deadline is still getting answers. Refusing it would waste
+   * seconds of work, and its repeat would fare no better, so it may take as long again.
+   */
+  public static boolean isAdvancing(long deadlineNanos, long answeredAtNanos, long nowNanos) {
+    return nowNanos - answeredAtNanos < LONGEST_GAP_NANOS
+        && nowNanos - deadlineNanos < Tuning.REQUEST_NANOS;
   }
 
   /** Takes a read, unless the node is full. {@link #release} must follow. */

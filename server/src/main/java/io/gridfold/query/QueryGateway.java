@@ -325,10 +325,12 @@ public final class QueryGateway {
 
   private void sweep() {
     for (Admitted read : List.copyOf(reads)) {
-      if (context.nowNanos() - read.deadlineNanos > 0) {
+      if (context.nowNanos() - read.deadlineNanos <= 0) {
+        if (read.scatter != null) {
+          read.scatter.hedge();
+        }
+      } else if (read.scatter == null || !read.scatter.isFinishing()) {
         read.question.future().completeExceptionally(whyLate(read));
-      } else if (read.scatter != null) {
-        read.scatter.hedge();
       }
       check(read);
       sweeper.later();

@@ -32,6 +32,9 @@ import org.junit.jupiter.api.Timeout;
 class ManyRegionsTest {
   private static final int PARTS = 782;
 
+  /** With searches this slow, the three nodes need about five seconds. */
+  private static final long SLOW_NANOS = 20 * MILLIS;
+
   private final World world = new World(1);
   private final Rig rig = Rig.start(world, Settings.standard(512 << 20), 3, 3);
   private Member gateway;
@@ -77,6 +80,31 @@ class ManyRegionsTest {
     makeTiles(120);
     SlowSearches.start(world, Integer.MAX_VALUE, 20 * MILLIS);
     assertTrue(await(askSegments()).isCompletedExceptionally());
+  }
+
+  @Test
+  void oneThatIsOverHalfDoneAtItsDeadlineGoesOn() {
+    makeTiles(1);
+    SlowSearches.start(world, Integer.MAX_VALUE, SLOW_NANOS);
+    long startNanos = world.nowNanos();
+    var request = askSegments();
+    assertTrue(world.runUntil(request::isDone, 7 * SECONDS));
+    assertEquals(PARTS, request.join().totals().size());
+    assertTrue(world.nowNanos() - startNanos > 4 * SECONDS);
+  }
+
+  @Test
+  void butNotOnceItsAnswersStop() {
+    makeTiles(1);
+    SlowSearches.start(world, Integer.MAX_VALUE, SLOW_NANOS);
+    var request = askSegments();
+    world.runFor(3_600 * MILLIS);
+    assertFalse(request.isDone());
+    world
+        .network()
+        .setWrapper(
+            (_, message) -> message instanceof TileMessage.Results ? Scene.NOTHING : message);
+    assertTrue(world.runUntil(request::isCompletedExceptionally, SECONDS));
   }
 
   @Test

@@ -26,6 +26,9 @@ final class QuerySteps<T> {
   /** From a request's arrival. It leaves time to print within the promised 5 seconds. */
   static final long MOST_NANOS = 4_500 * Tuning.MILLIS;
 
+  /** What is left of that for adding up, even if the cluster has gone on past its deadline. */
+  private static final long LEAST_NANOS = MOST_NANOS - Tuning.REQUEST_NANOS;
+
   /** Adding up a window's tallies takes so many times their size, at most. */
   private static final int COPIES = 4;
 
@@ -179,7 +182,7 @@ final class QuerySteps<T> {
   void addUp(long heapBytes, Supplier<@Nullable T> step) {
     MemoryBudget.Lease lease = exchange.lease.lasting();
     lease.resize(heapBytes);
-    long deadlineNanos = arrivedAtNanos + MOST_NANOS;
+    long deadlineNanos = Math.max(arrivedAtNanos + MOST_NANOS, System.nanoTime() + LEAST_NANOS);
     // Work that began just before its deadline would only make the next one late too.
     long beginByNanos = deadlineNanos - (deadlineNanos - System.nanoTime()) / 2;
     exchange.computeInTurns(() -> {

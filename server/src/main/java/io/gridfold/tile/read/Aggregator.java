@@ -192,6 +192,7 @@ public final class Aggregator {
     private final AtomicBoolean ended = new AtomicBoolean();
     private final MemoryQueue.Claim borrower = tallies.claim();
     private final long regionBytes;
+    private volatile long answeredAtNanos;
 
     /** The turns under way, and the job itself until it ends. The last gives its room back. */
     private final AtomicInteger holders = new AtomicInteger(1);
@@ -315,6 +316,7 @@ public final class Aggregator {
         return;
       }
       reply(results);
+      answeredAtNanos = context.nowNanos();
       if (finished.addAndGet(results.size()) == shares.size()) {
         // Behind the reply, so that a repeat of the read meets one or the other.
         context.loop().execute(this::end);
@@ -331,9 +333,11 @@ public final class Aggregator {
       }
     }
 
-    /** Turns the job away if it has less time left than this. */
+    /** Turns the job away if it has less time left than this. Its gateway ends one that goes on. */
     private boolean hasTime(long neededNanos) {
-      if (deadlineNanos - context.nowNanos() < neededNanos) {
+      long now = context.nowNanos();
+      if (deadlineNanos - now < neededNanos
+          && (finished.get() == 0 || !LargeReads.isAdvancing(deadlineNanos, answeredAtNanos, now))) {
         refuse();
       }
       return !ended.get();
