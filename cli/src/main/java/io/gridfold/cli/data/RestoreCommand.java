@@ -163,8 +163,10 @@ public final class RestoreCommand implements Callable<Integer> {
         var marks = new RestoreMarks(client, saved, plan, choice);
         marks.beginMerges(checked);
         missing.forEach((dataset, retention) -> {
-          marks.beginNew(dataset, retention);
-          create(client, dataset, retention, plan.tags.get(dataset));
+          // A feed may have made it just before the marks, and then it lacks its tags.
+          if (!marks.beginNew(dataset, retention) || plan.tags.containsKey(dataset)) {
+            create(client, dataset, retention, plan.tags.get(dataset));
+          }
         });
         Listing made = list(client);
         made.requireSame(plan.datasets(), checked);

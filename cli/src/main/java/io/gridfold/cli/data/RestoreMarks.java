@@ -67,7 +67,7 @@ final class RestoreMarks {
     for (String dataset : datasets) {
       Periods times = plan.times(dataset, added.getOrDefault(dataset, Periods.ALL));
       if (!times.isEmpty()) {
-        begin(dataset, times, "&id=" + listing.id(dataset));
+        var _ = begin(dataset, times, "&id=" + listing.id(dataset));
       }
     }
   }
@@ -100,10 +100,10 @@ final class RestoreMarks {
             .collect(Collectors.joining());
   }
 
-  /** Creates a dataset with its marks. */
-  void beginNew(String dataset, Retention retention) {
+  /** Creates a dataset with its marks, unless it has none. Says whether it has any. */
+  boolean beginNew(String dataset, Retention retention) {
     String quantity = plan.quantities.getOrDefault(dataset, "");
-    begin(
+    return begin(
         dataset,
         plan.times(dataset, Periods.ALL),
         (retention.isForever() ? "" : "&retention=" + retention.millis() + "ms")
@@ -112,7 +112,7 @@ final class RestoreMarks {
                 : "&quantity=" + URLEncoder.encode(quantity, StandardCharsets.UTF_8)));
   }
 
-  private void begin(String dataset, Periods added, String parameters) {
+  private boolean begin(String dataset, Periods added, String parameters) {
     String own = choice.startWord() + choice.times().toMillis() + sourceWords(dataset);
     var all = new LinkedHashMap<>(Map.of(own, added));
     plan.unrestored
@@ -132,6 +132,7 @@ final class RestoreMarks {
         throw e;
       }
     }
+    return !all.isEmpty();
   }
 
   /** Takes over the marks that it may end, its own among them. */
