@@ -48,3 +48,22 @@ Wall times were from 8 to 37 s for CSV and from 12 to 67 for Parquet, and follow
 
 An import of CSV is flat. The node has 60% of its CPU: parsing 13% of that, seeking repeats and decoding 18, folding 11, sealing 11, compiling 13 and collecting 8. The command parses for 30% of its own, prints for 18 and compiles for 22.
 So a binary body would save about a sixth, and 8 s on four cores needs a cheaper row in the store as well.
+
+## A third look
+
+The stages of an export took turns. The node printed a page only once the last had left, and the command stopped reading for a sync after every 8 MB.
+
+| change | gain by itself, on a busy machine |
+| --- | --- |
+| the node prints a page while it sends the last; the command writes its file on a thread of its own | 7.3 s to 6.6 as CSV, for the second of those. The first was not timed alone |
+| a minute's text is repeated, zeros are dropped in one word, and the seal copies a page once | a row takes 190 ns for 224 |
+| **Parquet is written from binary pages** (`format=pages`), so no text is printed or parsed | the node's CPU went from 6.7 s to 5.1, and the command's main thread from 4.5 to 1.3. The frames are those of a backup's part, so they have checksums and an end, and no restore takes them |
+| two threads for the library's encoding, not four | 9.7 s of CPU for 11.5 |
+| less inlining in the command | its compilers take 20% of an import's CPU for 29. The parallel collector with a small young generation lost: it took 5 to 10% |
+| an angle of up to three digits is read at once | within the noise: 205 ns a row for both |
+
+The file has a floor of its own: `dd` took 4.8 s for the same gigabyte, nearly all of it in the kernel, for fresh pages of the virtual machine.
+
+An import is as flat as before. Of Parquet's, 44% is the one thread that spells cells and judges them: spelling 19, and judging 13. Cheaper spelling would save a tenth. Passing typed cells would save a third, but needs the rules for times and positions a second time. Neither is built.
+
+A restore sent four commands for each dataset, of which one made a dataset that its marks had just made. Without that, 106 datasets take 8.0 s for 11.2. The note and the end of the marks cannot share a request, whose line holds only one list of times.
