@@ -26,9 +26,6 @@ final class QuerySteps<T> {
   /** From a request's arrival. It leaves time to print within the promised 5 seconds. */
   static final long MOST_NANOS = 4_500 * Tuning.MILLIS;
 
-  /** What is left of that for adding up, even if the cluster has gone on past its deadline. */
-  private static final long LEAST_NANOS = MOST_NANOS - Tuning.REQUEST_NANOS;
-
   /** Adding up a window's tallies takes so many times their size, at most. */
   private static final int COPIES = 4;
 
@@ -57,6 +54,9 @@ final class QuerySteps<T> {
 
   /** Divides a part among some cores, in the way that the first count has shown to suit it. */
   private Function<Buckets, List<Buckets>> division = List::of;
+
+  /** How long the cluster has gone on past its deadline. Adding up may end as much later. */
+  private long overrunNanos;
 
   private boolean isAddingUp;
 
@@ -140,14 +140,17 @@ final class QuerySteps<T> {
   }
 
   void ask(List<Buckets> parts, Consumer<Service.Answer> next) {
+    long waitedNanos = System.nanoTime() - arrivedAtNanos;
     CompletableFuture<Service.Answer> step =
-        service.aggregate(
-            dataset, parts, exchange.client.tokenName(), System.nanoTime() - arrivedAtNanos);
+        service.aggregate(dataset, parts, exchange.client.tokenName(), waitedNanos);
     var _ = whole.handle((_, _) -> step.cancel(false));
     var _ =
         step.handle((answer, failure) -> {
           if (failure != null) {
             return whole.completeExceptionally(failure);
+          }
+          if (waitedNanos < Tuning.REQUEST_NANOS) {
+            overrunNanos = Math.max(0, System.nanoTime() - arrivedAtNanos - Tuning.REQUEST_NANOS);
           }
           try {
             if (line != null) {
@@ -182,7 +185,7 @@ final class QuerySteps<T> {
   void addUp(long heapBytes, Supplier<@Nullable T> step) {
     MemoryBudget.Lease lease = exchange.lease.lasting();
     lease.resize(heapBytes);
-    long deadlineNanos = Math.max(arrivedAtNanos + MOST_NANOS, System.nanoTime() + LEAST_NANOS);
+    long deadlineNanos = arrivedAtNanos + MOST_NANOS + overrunNanos;
     // Work that began just before its deadline would only make the next one late too.
     long beginByNanos = deadlineNanos - (deadlineNanos - System.nanoTime()) / 2;
     exchange.computeInTurns(() -> {
