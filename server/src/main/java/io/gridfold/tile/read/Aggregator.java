@@ -337,7 +337,8 @@ public final class Aggregator {
     private boolean hasTime(long neededNanos) {
       long now = context.nowNanos();
       if (deadlineNanos - now < neededNanos
-          && (finished.get() == 0 || !LargeReads.isAdvancing(deadlineNanos, answeredAtNanos, now))) {
+          && (finished.get() == 0
+              || !LargeReads.isAdvancing(deadlineNanos, answeredAtNanos, now))) {
         refuse();
       }
       return !ended.get();
