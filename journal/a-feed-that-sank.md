@@ -59,3 +59,6 @@ By the profile, applying, folding, building and collecting took 0.6 cores for th
 - **Rows that come in no order cost about three times as much.** A cluster with less room than that does not work off a backlog which its client has scrambled, whatever it admits.
 - **Small nodes on shared cores sink with their cores full.** In the simulation, 60 of them on 16 cores stored 1.16 million rows a second as a flood began, and 0.38 to 0.77 million ten seconds later. Searches had grown from 1.4 to 3 cores.
   Half of all messages were then probes and their answers, mostly from batches that waited at a writer and from slow rounds. On 36 nodes, not probing a writer that is known to be full stored 3 to 11% more. That was not kept, since it is a special case and slows a failover.
+- **`aLateFeedAfterAFloodCostsNoQuery` is near its limit,** with a p99 of 120 to 197 ms on three seeds, for 200. Its slow queries come in single moments of lag, while resent rows that still count as live keep the search threads nine tenths full. A limit of 55 ms for the delayed flow's lag changed nothing on one seed, helped on one and harmed on one.
+
+[The designs that lost](../experiments/sinking-feed/README.md) are kept.
