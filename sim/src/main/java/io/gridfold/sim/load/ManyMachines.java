@@ -21,7 +21,9 @@ public enum ManyMachines {
   /** The whole load begins at once, on a dataset that does not exist. */
   NEW_DATASET,
   /** A small node runs on each core. The feed doubles, and then doubles again. */
-  GROWING_FEED;
+  GROWING_FEED,
+  /** The same nodes get far more than they can store, from clients that resend at once. */
+  ENDLESS_FLOOD;
 
   private static final int CROWD_ROWS_PER_SECOND = 400_000;
   private static final int HISTORY_SECONDS = 20;
@@ -32,13 +34,15 @@ public enum ManyMachines {
   public Collapse.Result run(World world, int machines, int scale) {
     var goals = new Goals();
     Size size = Size.ofMachines(machines, scale);
-    try (var site = new Site(world, this == GROWING_FEED ? size.withSmallNodes() : size)) {
+    boolean small = this == GROWING_FEED || this == ENDLESS_FLOOD;
+    try (var site = new Site(world, small ? size.withSmallNodes() : size)) {
       switch (this) {
         case CROWD -> crowd(site, goals);
         case RUSH_HOUR -> rushHour(site, goals);
         case LOST_MACHINE -> lostMachine(site, goals);
         case NEW_DATASET -> newDataset(site, goals);
         case GROWING_FEED -> growingFeed(site, goals);
+        case ENDLESS_FLOOD -> endlessFlood(site, goals);
       }
       site.finish();
       return new Collapse.Result(site.report, goals.misses());
@@ -114,6 +118,17 @@ public enum ManyMachines {
       goals.serves(
           measure(site, times + " times", PHASE_SECONDS / 2), 0.99, 1_000, Goals.QUICK_MILLIS);
     }
+  }
+
+  private static void endlessFlood(Site site, Goals goals) {
+    createDataset(site);
+    site.feed(site.size.rowsPerSecond(), 0);
+    site.dashboards.setRate(site.size.queriesPerSecond());
+    measure(site, "before", PHASE_SECONDS / 2);
+    site.feed(5 * site.size.rowsPerSecond(), 0);
+    Phase first = measure(site, "flood, at first", PHASE_SECONDS / 2);
+    measure(site, "flood", PHASE_SECONDS);
+    goals.stores(measure(site, "flood, later", PHASE_SECONDS / 2), first.rowsPerSecond() * 9 / 10);
   }
 
   private static void settle(Site site) {
