@@ -18,4 +18,17 @@ class ManyMachinesTest {
     assertTrue(result.report().get("answers equal to a scan") > 0, result::toString);
     assertTrue(result.report().get("before: reads sent for 100 queries") < 100, result::toString);
   }
+
+  @Test
+  @ExpectedToFail("flood, later")
+  void smallNodesGoOnStoringInAFlood() {
+    assertEquals(List.of(), ManyMachines.ENDLESS_FLOOD.run(new World(1), 3, 1).misses());
+  }
+
+  /** The machines are three quarters busy before it gathers. */
+  @Test
+  @ExpectedToFail("small queries: gathered, failed")
+  void aCrowdCostsNoQuery() {
+    assertEquals(List.of(), ManyMachines.CROWD.run(new World(1), 5, 7).misses());
+  }
 }

@@ -127,8 +127,9 @@ public enum ManyMachines {
     measure(site, "before", PHASE_SECONDS / 2);
     site.feed(5 * site.size.rowsPerSecond(), 0);
     Phase first = measure(site, "flood, at first", PHASE_SECONDS / 2);
-    measure(site, "flood", PHASE_SECONDS);
-    goals.stores(measure(site, "flood, later", PHASE_SECONDS / 2), first.rowsPerSecond() * 9 / 10);
+    Phase later = measure(site, "flood, later", PHASE_SECONDS);
+    goals.stores(later, first.rowsPerSecond() * 9 / 10);
+    goals.queries(later, 0.95, Goals.QUICK_MILLIS);
   }
 
   private static void settle(Site site) {
