@@ -14,7 +14,7 @@ On [30 machines at 24 x](thirty-machines-at-24-times.md), each wave of misplaced
 The windows were still filling, which is part of the rise. But the node that the move should have relieved was never better off. There were two causes.
 
 - **The move itself.** For as long as the windows span the old tile and the new, each query searches both, and the new nodes must ask the old ones. The plan counted the old nodes as relieved at once.
-- **Copies that followed it.** A moved tile's old part is closed and much searched, so the balancer took it for a hot tile that is cheap to move. It copied five within a minute, in each of two runs. Half of the rise ended with those copies. Such a tile has left the windows ten minutes later anyway.
+- **Copies that followed it.** A moved tile's old part is closed and much searched, so the balancer took it for a hot tile that is cheap to move. It copied five within a minute, and four in another run. Half of the rise ended with those copies. Such a tile has left the windows ten minutes later anyway.
 
 ## The options
 
@@ -30,6 +30,11 @@ A node takes the place of the tile's busiest only if it would then be less busy 
 The plan relieves the old node only of the tile's rows. And the balancer copies no tile for its heat while the windows are leaving it.
 
 **What it gives up.** A move no longer pays once the two nodes are within about two tiles of each other. In `RetilerTest`, 30 nodes that are busy with searches are joined by 30 more. The new ones get over 40% of the replicas, but one old node keeps five where three would be even.
+
+## What it gained
+
+[On real machines](large-clusters-for-0.6.0.md) no tile was copied for its heat in four runs, where each of two before had four or five such copies in a minute. **The rest is not shown.** The hosts were far busier, and the old rule was not run beside the new.
+Tiles still moved, in three to nine waves a run on 27 and 30 machines. At 12 and 16 x those cost no query. At 18 x two bursts of refusals came with them, while some machine was seconds behind. Whether the moves or the slow machines caused those is not known.
 
 ## Memory
 

@@ -21,14 +21,14 @@ class ManyMachinesTest {
 
   @Test
   @ExpectedToFail("flood, later")
-  void smallNodesGoOnStoringInAFlood() {
+  void smallNodesServeOnInAFlood() {
     assertEquals(List.of(), ManyMachines.ENDLESS_FLOOD.run(new World(1), 3, 1).misses());
   }
 
   /** The machines are three quarters busy before it gathers. */
   @Test
-  @ExpectedToFail("small queries: gathered, failed")
+  @ExpectedToFail("small queries: ")
   void aCrowdCostsNoQuery() {
-    assertEquals(List.of(), ManyMachines.CROWD.run(new World(1), 5, 7).misses());
+    assertEquals(List.of(), ManyMachines.CROWD.run(new World(1), 7, 10).misses());
   }
 }
