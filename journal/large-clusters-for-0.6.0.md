@@ -46,7 +46,7 @@ The [roofline](thirty-machines-at-24-times.md#where-the-time-goes) of a node at 
 **The limit is the slowest machines, and not the mean.** One that keeps 1.5 cores has no room for 18 x. One such is passed over. When the feed sank, three were 22 to 57 s behind. Probably some tiles had no quick majority, and the writers' backlog for late tiles was used up.
 
 Once sunk, the feed stayed so though every tile was level again and the mean machine had 0.8 cores idle. One load machine of nine then got 4,500 refusals a second, each for a body of 70 KB.
-Two nodes' socket threads went from 0.24 to about 0.42 cores. So [the mended load of delayed rows](a-feed-that-sank.md) was not enough.
+Two nodes' socket threads went from 0.24 to about 0.42 cores. So the mended load of delayed rows was not enough, [probably for the price of disorder](a-feed-that-sank.md#on-30-machines-again).
 The run with 32 connections to a node did not sink, but it never had such a stall either. **That a bounded client recovers is still not shown.**
 
 ## The crowd
