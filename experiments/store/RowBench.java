@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -64,6 +65,16 @@ public final class RowBench implements LongFunction<long[]> {
       System.out.printf("%s: add %.0f ns, fold %.0f, checkpoints %.0f, all %.0f%n",
           rivals[i], sums[i][1] / rows, sums[i][2] / rows, sums[i][3] / rows, (sums[i][1] + sums[i][2] + sums[i][3]) / rows);
     }
+    for (int repeats : Boolean.getBoolean("cold") ? new int[] {1, 3, 10, 100, 500} : new int[0]) {
+      long[][] nanos = new long[rivals.length][15];
+      for (int round = 0; round < 15; round++) {
+        for (int i = 0; i < rivals.length; i++) {
+          nanos[i][round] = benches.get(i).apply(-repeats)[0];
+        }
+      }
+      System.out.println(repeats + " repeats from a cold disk, median us: "
+          + Arrays.stream(nanos).map(all -> Arrays.stream(all).sorted().toArray()[7] / 1_000).toList());
+    }
   }
 
   public RowBench(String folder) {
@@ -86,8 +97,11 @@ public final class RowBench implements LongFunction<long[]> {
 
   @Override
   public long[] apply(long first) {
+    if (first < 0) {
+      return new long[] {repeatCold((int) -first)};
+    }
     if (first == UNTIMED * 1_000L) {
-      java.util.Arrays.fill(counts, 0);
+      Arrays.fill(counts, 0);
     }
     for (long at = first; at < first + FOLD; at += BEAT) {
       for (int i = 0; i < TILES; i++) {
@@ -111,6 +125,20 @@ public final class RowBench implements LongFunction<long[]> {
       }
     }
     return counts;
+  }
+
+  /** The time that so many repeats of saved rows take, once the files have left the page cache. */
+  long repeatCold(int count) {
+    var version = (Version) tiles.getFirst().current();
+    version.hot().slabs().forEach(slab -> slab.rows().evict());
+    version.segments().forEach(segment -> segment.run().evict());
+    var rows = new RowsBuilder(count);
+    while (rows.size() < count) {
+      add(random.nextLong((SECONDS - 30) * 1_000L * CARS / PERIOD), rows);
+    }
+    long start = System.nanoTime();
+    tiles.getFirst().add(SECONDS * 1_000L, List.of(rows.build()));
+    return System.nanoTime() - start;
   }
 
   /** One row in 100 is up to a minute late, and one in 1,000 comes again within two periods. */

@@ -97,6 +97,11 @@ final class Leaf {
     offsets[column + 1] = offsets[column] + width * strips + moreWords + 1;
   }
 
+  /** Has the disk fetch all that tells its rows apart. */
+  void announce() {
+    image.announce(offsets[0], offsets[TAG]);
+  }
+
   /** Names the values and a walk's set of other columns, as few runs of lines. */
   void want(int columns, Prefetch blocks) {
     boolean lon = Column.has(columns, Column.LON);

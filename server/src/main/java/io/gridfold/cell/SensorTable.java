@@ -222,13 +222,16 @@ public final class SensorTable {
   public void toSlab(int[] rows, int count, NewIds slab) {
     int[] unknown = hashes;
     for (int from = 0; from < count; from += BATCH) {
+      int some = Math.min(BATCH, count - from);
+      System.arraycopy(rows, from, codes, 0, some);
+      for (int i = 0; i < some; i++) {
+        rows[from + i] = codes[i] < 0 ? -1 : page(codes[i]).inSlab[codes[i] & PLACE_MASK] - 1;
+      }
       int size = 0;
-      for (int row = from, until = Math.min(count, from + BATCH); row < until; row++) {
-        int code = rows[row];
-        rows[row] = code < 0 ? -1 : page(code).inSlab[code & PLACE_MASK] - 1;
-        unknown[size] = row;
-        codes[size] = code;
-        size += rows[row] >>> 31;
+      for (int i = 0; i < some; i++) {
+        unknown[size] = from + i;
+        codes[size] = codes[i];
+        size += rows[from + i] >>> 31;
       }
       int seen = 0;
       for (int i = 0; i < size; i++) {

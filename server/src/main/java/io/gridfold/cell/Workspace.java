@@ -11,4 +11,9 @@ public final class Workspace {
   final UnpackedRows draft = new UnpackedRows(new Sensors());
   final Splitter splitter = new Splitter(draft);
   final Image.Writer out = new Image.Writer();
+
+  /** How many rows it has room for. */
+  public int capacity() {
+    return draft.capacity();
+  }
 }

@@ -2,16 +2,26 @@ package io.gridfold.store;
 
 import io.gridfold.cell.Workspace;
 import java.lang.ref.SoftReference;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Lends workspaces for building segments, and keeps a few between uses. Any thread may call it. */
+/**
+ * Lends workspaces for building segments, and keeps the largest few between uses. To make room for
+ * a large one's arrays, the collector may have to stop the node. Any thread may call it.
+ */
 final class Workspaces {
   private static final int MOST_KEPT = 2;
 
-  /** The collector takes them back when they have long been idle, or memory is short. */
-  private final ArrayDeque<SoftReference<Workspace>> kept = new ArrayDeque<>();
+  private record Kept(int capacity, SoftReference<Workspace> space) {}
+
+  /**
+   * Smallest first. The collector takes them back when they have long been idle, or memory is
+   * short.
+   */
+  private final List<Kept> kept = new ArrayList<>();
 
   /** What the task builds must not outlive it. */
   <T extends @Nullable Object> T lend(Function<Workspace, T> task) {
@@ -23,7 +33,7 @@ final class Workspaces {
 
   private synchronized Workspace take() {
     while (!kept.isEmpty()) {
-      if (kept.pop().get() instanceof Workspace space) {
+      if (kept.removeLast().space.get() instanceof Workspace space) {
         return space;
       }
     }
@@ -31,8 +41,11 @@ final class Workspaces {
   }
 
   private synchronized void keep(Workspace space) {
-    if (kept.size() < MOST_KEPT) {
-      kept.push(new SoftReference<>(space));
+    kept.removeIf(one -> one.space.refersTo(null));
+    kept.add(new Kept(space.capacity(), new SoftReference<>(space)));
+    kept.sort(Comparator.comparingInt(Kept::capacity));
+    if (kept.size() > MOST_KEPT) {
+      kept.removeFirst();
     }
   }
 }

@@ -2,7 +2,6 @@ package io.gridfold.cell.repeat;
 
 import io.gridfold.cell.BloomFilter;
 import io.gridfold.cell.Sensors;
-import io.gridfold.cell.UnpackedRows;
 import io.gridfold.cell.codec.Hashes;
 import io.gridfold.reading.Rows;
 import java.util.Arrays;
@@ -11,12 +10,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A filter of the sensors in a slab's files. A sensor that sends what it stored during an outage
- * has no row in the slabs of that time, so its rows need not be sought there. The filter is made
- * only once seeking has cost more than making it does. Any thread may call it.
+ * has no row in the slabs of that time, so its rows need not be sought there. The filter is begun
+ * only once seeking has cost more than making it does, and grows a little with each call, since the
+ * tile's writer waits for it. Any thread may call it.
  */
 public final class SensorFilter {
   /** Seeking a row in a slab costs as much as adding so many sensors. */
   private static final int SENSORS_A_SEARCH = 4;
+
+  /** A call adds so many batches of sensors more than its rows pay for. */
+  private static final int BATCHES_A_CALL = 32;
+
+  /** Gives the {@link Hashes#sensor} of each of a range of codes. */
+  public interface IdHashes {
+    int[] of(int firstCode, int endCode);
+  }
 
   private volatile @Nullable BloomFilter filter;
   private volatile long askedRows;
@@ -47,7 +55,7 @@ public final class SensorFilter {
    * must mean the same sensor in every call.
    */
   public synchronized boolean[] strangers(
-      Rows rows, int[] chosen, int count, int sensors, UnpackedRows.Ids ids) {
+      Rows rows, int[] chosen, int count, int sensors, IdHashes ids) {
     boolean[] strange = new boolean[count];
     askedRows += count;
     BloomFilter known = filter;
@@ -60,7 +68,14 @@ public final class SensorFilter {
       known = new BloomFilter(room);
       filter = known;
     }
-    add(known, sensors, ids);
+    for (int batch = 0; endCode < sensors; batch++) {
+      if (batch > BATCHES_A_CALL + SENSORS_A_SEARCH * count / Sensors.BATCH) {
+        return strange;
+      }
+      int[] added = ids.of(endCode, Math.min(sensors, endCode + Sensors.BATCH));
+      known.addAndFlag(added, new boolean[added.length]);
+      endCode += added.length;
+    }
     int[] hashes = new int[count];
     Arrays.setAll(hashes, i -> Hashes.sensor(rows, chosen[i]));
     int[] likely = IntStream.range(0, count).toArray();
@@ -69,15 +84,5 @@ public final class SensorFilter {
       strange[likely[i]] = false;
     }
     return strange;
-  }
-
-  private void add(BloomFilter known, int sensors, UnpackedRows.Ids ids) {
-    byte[] id = new byte[Rows.MAX_SENSOR_BYTES];
-    while (endCode < sensors) {
-      int[] hashes = new int[Math.min(Sensors.BATCH, sensors - endCode)];
-      Arrays.setAll(hashes, i -> Hashes.sensor(id, 0, ids.read(endCode + i, id, 0)));
-      known.addAndFlag(hashes, new boolean[hashes.length]);
-      endCode += hashes.length;
-    }
   }
 }

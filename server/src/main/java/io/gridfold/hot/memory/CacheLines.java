@@ -32,6 +32,15 @@ public final class CacheLines {
     clear();
   }
 
+  /** The same, but it first fetches what was wanted elsewhere. */
+  @SuppressWarnings("ReferenceEquality")
+  public void turnTo(Space next) {
+    if (next != space) {
+      fetch();
+      space = next;
+    }
+  }
+
   public void clear() {
     size = 0;
     bytes = 0;

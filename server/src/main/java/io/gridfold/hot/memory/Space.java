@@ -53,7 +53,7 @@ public final class Space {
   }
 
   /** Has the disk fetch a range of a file, without waiting for it. */
-  void announce(long from, long until) {
+  public void announce(long from, long until) {
     if (pages != null) {
       pages.announce(from - FILE, until - FILE);
     }

@@ -52,6 +52,16 @@ record FileSensors(
     return skip(listed(file, idsAt, number / GROUP_IDS), number % GROUP_IDS);
   }
 
+  /** Has the disk fetch where such an id's group is listed, or once that has come, the group. */
+  void announce(Space file, int code, boolean isListed) {
+    long ends = Space.FILE + idsAt + (long) Long.BYTES * ((code - firstCode) / GROUP_IDS);
+    if (isListed) {
+      file.announce(Space.FILE + file.getLong(ends), Space.FILE + file.getLong(ends + Long.BYTES));
+    } else {
+      file.announce(ends, ends + 2 * Long.BYTES);
+    }
+  }
+
   /** The address after so many ids. */
   static long skip(long first, int ids) {
     long id = first;

@@ -19,6 +19,7 @@ import io.gridfold.reading.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +28,12 @@ import org.jspecify.annotations.Nullable;
  * its leaf in its bin, which are a few dozen. The few that pass are sorted by cell and instant, and
  * each stored row of such an instant is looked up among them. So many arrivals on one point cost
  * one pass over its rows, and only a row with equal place, time and value has its sensor read. Each
- * thread has one.
+ * step is taken for many arrivals, so that their waits for memory or the disk overlap. Each thread
+ * has one.
  */
 final class Repeats {
   private static final int AT_ONCE = 256;
-  private static final int SUSPECTS_AT_ONCE = 32;
+  private static final int SUSPECTS_AT_ONCE = 64;
   private static final int MOST_COMPARED = 512;
 
   private static final ThreadLocal<Repeats> OWN = ThreadLocal.withInitial(Repeats::new);
@@ -42,6 +44,9 @@ final class Repeats {
       return leaf / CELL_LEAVES;
     }
   }
+
+  /** A stored row that equals some of the suspects of its instant, but perhaps for its sensor. */
+  private record Match(int bin, int leaf, int rank, Suspect like, List<Suspect> some) {}
 
   private final CacheLines lines = new CacheLines();
 
@@ -56,7 +61,7 @@ final class Repeats {
   private final int[] untilRanks = new int[AT_ONCE];
   private final EndRows instants = new EndRows(lines);
   private final int[] ranks = new int[CELL_LEAVES];
-  private final int[] code = new int[1];
+  private final int[] codes = new int[AT_ONCE];
   private final byte[] id = new byte[Rows.MAX_SENSOR_BYTES];
 
   private Repeats() {
@@ -70,7 +75,7 @@ final class Repeats {
     int savedCodes = files.isEmpty() ? 0 : files.getLast().outline.sensors().endCode();
     try (var access = new SlabAccess(version)) {
       boolean[] strange =
-          version.stored.savedSensors.strangers(rows, chosen, count, savedCodes, access::readId);
+          version.stored.savedSensors.strangers(rows, chosen, count, savedCodes, version::idHashes);
       int[] sought = new int[count];
       int[] bins = new int[count];
       int size = 0;
@@ -98,6 +103,7 @@ final class Repeats {
     private final Rows rows;
     private final IntConsumer held;
     private final List<Suspect> suspects = new ArrayList<>();
+    private final List<Match> matches = new ArrayList<>();
 
     Search(SlabVersion version, SlabAccess access, Rows rows, IntConsumer held) {
       this.version = version;
@@ -195,7 +201,8 @@ final class Repeats {
       for (int from = 0, until = 0, fetched = 0; from < keys.length; from = until) {
         if (from >= fetched) {
           fetched = Math.min(keys.length, from + SUSPECTS_AT_ONCE);
-          fetch(sorted.subList(from, fetched));
+          fetch(sorted.subList(from, fetched), this::wantPlace);
+          fetch(sorted.subList(from, fetched), this::wantInstant);
           Turn.giveWay();
         }
         while (until < keys.length && keys[until] >> Integer.SIZE == keys[from] >> Integer.SIZE) {
@@ -207,6 +214,7 @@ final class Repeats {
         }
         decide(some.getFirst().cell(), some.getFirst().millis, some);
       }
+      compareSensors();
     }
 
     /**
@@ -218,29 +226,29 @@ final class Repeats {
       return inCells << Bins.MOST_BIN_BITS | (suspect.millis - version.millis(bin));
     }
 
-    /** Brings in what will be read for those that lie in memory with the first. */
-    private void fetch(List<Suspect> some) {
-      Slab.View view = access.view(version.binAt(some.getFirst().millis));
+    /** Brings in what a step will read for each. */
+    private void fetch(List<Suspect> some, BiConsumer<Slab.View, Suspect> step) {
+      lines.read(Space.MEMORY);
+      for (Suspect suspect : some) {
+        Slab.View view = access.view(version.binAt(suspect.millis));
+        lines.turnTo(view.slab().space);
+        step.accept(view, suspect);
+      }
+      lines.fetch();
+    }
+
+    private void wantPlace(Slab.View view, Suspect suspect) {
       Slab slab = view.slab();
-      if (slab.space.isFile()) {
-        return;
+      instants.wantTable(slab, suspect.cell(), view.offset(suspect.millis), 1L << suspect.leaf);
+      long[] directory = slab.stripes.directory(suspect.cell());
+      for (int stripe = Stripes.LONS; stripe <= Stripes.LATS; stripe++) {
+        long column = Stripes.column(directory, suspect.leaf % CELL_LEAVES, stripe);
+        lines.want(Packed.address(column, suspect.firstRank));
       }
-      var beside = new ArrayList<>(some);
-      beside.removeIf(one -> one.millis < view.fromMillis() || one.millis >= view.untilMillis());
-      lines.read(slab.space);
-      for (Suspect suspect : beside) {
-        instants.wantTable(slab, suspect.cell(), view.offset(suspect.millis), 1L << suspect.leaf);
-        long[] directory = slab.stripes.directory(suspect.cell());
-        for (int stripe = Stripes.LONS; stripe <= Stripes.LATS; stripe++) {
-          long column = Stripes.column(directory, suspect.leaf % CELL_LEAVES, stripe);
-          lines.want(Packed.address(column, suspect.firstRank));
-        }
-      }
-      lines.fetch();
-      for (Suspect suspect : beside) {
-        instants.wantRows(slab, suspect.cell(), view.offset(suspect.millis), false);
-      }
-      lines.fetch();
+    }
+
+    private void wantInstant(Slab.View view, Suspect suspect) {
+      instants.wantRows(view.slab(), suspect.cell(), view.offset(suspect.millis), false);
     }
 
     private void decide(int cell, long millis, List<Suspect> some) {
@@ -261,13 +269,34 @@ final class Repeats {
         if ((suspected >>> leaf & 1) != 0
             && alike(slab, CELL_LEAVES * cell + leaf, ranks[leaf]++, some)
                 instanceof Suspect like) {
-          access.readCodes(bin, CELL_LEAVES * cell + leaf, ranks[leaf] - 1, ranks[leaf], code, 0);
-          mark(some, like.place, like.value, access.readId(code[0], id, 0));
+          matches.add(new Match(bin, CELL_LEAVES * cell + leaf, ranks[leaf] - 1, like, some));
+        }
+        if (matches.size() == AT_ONCE) {
+          compareSensors();
         }
         if (row % AT_ONCE == 0) {
           Turn.giveWay();
         }
       }
+    }
+
+    /** Sensors are not in memory once they are saved, and each takes three pages in turn. */
+    private void compareSensors() {
+      int count = matches.size();
+      int announced = count > 1 ? count : 0;
+      for (Match match : matches.subList(0, announced)) {
+        access.announceCode(match.bin, match.leaf, match.rank);
+      }
+      for (int i = 0; i < count; i++) {
+        Match match = matches.get(i);
+        access.readCodes(match.bin, match.leaf, match.rank, match.rank + 1, codes, i);
+      }
+      access.announceIds(codes, announced);
+      for (int i = 0; i < count; i++) {
+        Match match = matches.get(i);
+        mark(match.some, match.like.place, match.like.value, access.readId(codes[i], id, 0));
+      }
+      matches.clear();
     }
 
     /** A suspect with the place and the value of a stored row. */

@@ -108,18 +108,12 @@ final class SensorWriter {
   private void writeIds(SlabAccess source, int step) {
     int first = IDS_A_STEP * step;
     int end = Math.min(hashes.length, first + IDS_A_STEP);
-    for (int code = ids.firstCode() + first, at = 0; code < ids.firstCode() + end; ) {
-      int count = source.readIds(code, ids.firstCode() + end, text, at);
-      for (code += count; count > 0; count--) {
-        at += 1 + text[at];
-      }
-    }
+    source.readIds(ids.firstCode() + first, ids.firstCode() + end, text, hashes, first);
     int length = 0;
     for (int id = first; id < end; id++) {
       if (id % FileSensors.GROUP_IDS == 0) {
         groups.add(out.offset() + length);
       }
-      hashes[id] = SensorIndex.hash(text, length + 1, text[length]);
       length += 1 + text[length];
     }
     out.put(MemorySegment.ofArray(text), 0, length);

@@ -2,6 +2,7 @@ package io.gridfold.hot.stored;
 
 import static io.gridfold.hot.stored.FileSensors.GROUP_IDS;
 
+import io.gridfold.cell.SensorIndex;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Hold;
 import io.gridfold.hot.memory.Epochs;
@@ -11,6 +12,7 @@ import io.gridfold.hot.memory.Space;
 import io.gridfold.hot.slab.Bins;
 import io.gridfold.hot.slab.Slab;
 import io.gridfold.hot.slab.UnsavedSensors;
+import io.gridfold.kernel.Packed;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
@@ -95,13 +97,42 @@ public final class SlabAccess implements AutoCloseable {
       Bins bins = binsFrom(first, index);
       int count = Math.min(until, bins.rank(bin, leaf)) - rank;
       if (count > 0) {
-        int row = bins.count(bin, leaf) - bins.count(first, leaf) + rank - bins.rank(first, leaf);
+        int row = rowOf(bins, first, bin, leaf, rank);
         if (isSaved) {
           readSaved(index, leaf / Slab.CELL_LEAVES, row, count, into, at + rank - from);
         } else {
           version.unsavedSensors().read(first, row, count, into, at + rank - from);
         }
         rank += count;
+      }
+    }
+  }
+
+  /** Where a leaf's rank lies among the codes of a range of bins. */
+  private static int rowOf(Bins bins, int first, int end, int leaf, int rank) {
+    return bins.count(end, leaf) - bins.count(first, leaf) + rank - bins.rank(first, leaf);
+  }
+
+  /** Has the disk fetch the code of a bin's row, without waiting for it. */
+  void announceCode(int bin, int leaf, int rank) {
+    int index = fileOf(bin);
+    if (index < files.size() && files.get(index).outline.format() >= SlabOutline.SENSORS_BY_LEAF) {
+      SlabOutline outline = files.get(index).outline;
+      Bins bins = binsFrom(outline.firstBin(), index);
+      int row = rowOf(bins, outline.firstBin(), outline.endBin(), leaf, rank);
+      long address = Packed.address(Space.FILE + outline.sensors().codesAt(), row);
+      space(index).announce(address, address + Long.BYTES);
+    }
+  }
+
+  /** The same for the ids of so many codes. It waits once, to learn where they are. */
+  void announceIds(int[] codes, int count) {
+    for (boolean isListed : new boolean[] {false, true}) {
+      for (int i = 0; i < count; i++) {
+        int index = fileWith(codes[i]);
+        if (index < files.size()) {
+          files.get(index).outline.sensors().announce(space(index), codes[i], isListed);
+        }
       }
     }
   }
@@ -146,15 +177,19 @@ public final class SlabAccess implements AutoCloseable {
   }
 
   /**
-   * Copies one or more ids of a range of codes, from the first on, and returns how many. Each has a
-   * byte of length before it.
+   * Copies the ids of a range of codes, each with a byte of length before it, and gives their
+   * {@link SensorIndex#hash}es from a place on.
    */
-  int readIds(int firstCode, int endCode, byte[] into, int at) {
-    long first = find(firstCode);
-    int count = Math.min(endCode, groupEndCode) - firstCode;
-    int bytes = (int) (FileSensors.skip(first, count) - first);
-    MemorySegment.copy(Memory.ALL, ValueLayout.JAVA_BYTE, first, into, at, bytes);
-    return count;
+  void readIds(int firstCode, int endCode, byte[] into, int[] hashes, int firstHash) {
+    for (int code = firstCode, at = 0; code < endCode; ) {
+      long first = find(code);
+      int end = Math.min(endCode, groupEndCode);
+      int bytes = (int) (FileSensors.skip(first, end - code) - first);
+      MemorySegment.copy(Memory.ALL, ValueLayout.JAVA_BYTE, first, into, at, bytes);
+      for (; code < end; at += 1 + into[at]) {
+        hashes[firstHash + code++ - firstCode] = SensorIndex.hash(into, at + 1, into[at]);
+      }
+    }
   }
 
   /** The address of a code's id. */
@@ -169,15 +204,23 @@ public final class SlabAccess implements AutoCloseable {
       groupEndCode = Math.min(code - number % GROUP_IDS + GROUP_IDS, unsaved.codesBefore(bin + 1));
       return FileSensors.skip(unsaved.group(bin, number / GROUP_IDS), number % GROUP_IDS);
     }
-    for (int index = 0; index < files.size(); index++) {
-      FileSensors sensors = files.get(index).outline.sensors();
-      if (sensors.has(code)) {
-        int number = code - sensors.firstCode();
-        groupEndCode = Math.min(code - number % GROUP_IDS + GROUP_IDS, sensors.endCode());
-        return sensors.find(space(index), code);
-      }
+    int index = fileWith(code);
+    if (index == files.size()) {
+      throw new DamagedFileException(files.getLast().source.name(), "an earlier part is missing");
     }
-    throw new DamagedFileException(files.getLast().source.name(), "an earlier part is missing");
+    FileSensors sensors = files.get(index).outline.sensors();
+    int number = code - sensors.firstCode();
+    groupEndCode = Math.min(code - number % GROUP_IDS + GROUP_IDS, sensors.endCode());
+    return sensors.find(space(index), code);
+  }
+
+  /** The file that has a code's id, or else their number. */
+  private int fileWith(int code) {
+    int index = 0;
+    while (index < files.size() && !files.get(index).outline.sensors().has(code)) {
+      index++;
+    }
+    return index;
   }
 
   private int fileOf(int bin) {

@@ -210,6 +210,14 @@ public final class SlabVersion {
     }
   }
 
+  /** The hashes of the ids of a range of codes. The disk also fetches those that follow. */
+  int[] idHashes(int firstCode, int endCode) {
+    int[] hashes = new int[endCode - firstCode];
+    byte[] text = new byte[(1 + Rows.MAX_SENSOR_BYTES) * hashes.length];
+    sweep(0, 1, (access, _) -> access.readIds(firstCode, endCode, text, hashes, 0));
+    return hashes;
+  }
+
   /** Takes a long pass in numbered steps, between which memory may be freed. */
   void sweep(int first, int end, ObjIntConsumer<SlabAccess> step) {
     for (int number = first; number < end; number++) {

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Writes given rows into one slab, a bin at a time. Its pool overwrites what is freed. */
 public final class SlabRig {
@@ -31,6 +32,9 @@ public final class SlabRig {
   static final class Bytes implements SlabFile.Source {
     final byte[] bytes;
     int holds = 1;
+
+    /** Unless it is null, the pages that are hidden until they have been announced. */
+    byte[] hidden;
 
     Bytes(byte[] bytes) {
       this.bytes = bytes;
@@ -44,6 +48,21 @@ public final class SlabRig {
     @Override
     public MemorySegment map(SlabFile file) {
       return MemorySegment.ofArray(bytes);
+    }
+
+    @Override
+    public Consumer<MemorySegment> readAhead(MemorySegment file) {
+      return range -> {
+        if (hidden != null) {
+          int from = (int) range.address();
+          System.arraycopy(hidden, from, bytes, from, (int) range.byteSize());
+        }
+      };
+    }
+
+    void hideUntilAnnounced() {
+      hidden = bytes.clone();
+      Arrays.fill(bytes, (byte) 0);
     }
 
     @Override

@@ -14,10 +14,13 @@ import io.gridfold.hot.memory.BlockPool;
 import io.gridfold.hot.slab.HotShape;
 import io.gridfold.hot.stored.SlabRig.Row;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.RowsBuilder;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,6 +200,21 @@ class StoredSlabTest {
     assertFalse(load(rig.stored, 0));
     rig.readers.pool.free(most);
     assertAllFreed(rig);
+  }
+
+  /** A page that was not announced would be waited for by itself. */
+  @Test
+  void theSensorsOfRepeatsAreAllAskedOfTheDiskBeforeTheyAreRead() {
+    SlabRig rig = SlabFeed.CARS.rig(new Random(1));
+    rig.saveAll(2).forEach(file -> ((SlabRig.Bytes) file.source).hideUntilAnnounced());
+    var repeats = new RowsBuilder(0);
+    for (int i = 0; i < 20; i++) {
+      Row row = rig.written.get(i * rig.written.size() / 20);
+      repeats.add(row.sensor(), row.time(), row.lat(), row.lon(), row.value());
+    }
+    var held = new BitSet();
+    rig.stored.version().markHeld(repeats.build(), IntStream.range(0, 20).toArray(), 20, held::set);
+    assertEquals(20, held.cardinality());
   }
 
   @Test
