@@ -27,15 +27,17 @@ def trial() -> Verdict:
     cluster.start()
     log = cluster.folder / "bench.log"
     urls = ",".join(f"http://{one.host}:{PORT}" for one in cluster.nodes)
-    bench = spawn([GRIDFOLD, "bench", "--url", urls, "--scale", 0.03, "--preload", "19m", "--retention", "1230s", "--check", 10,
+    bench = spawn([GRIDFOLD, "bench", "--url", urls, "--scale", 0.03, "--preload", "18m", "--retention", "1230s", "--check", 10,
                    "--warm-up", "40s", "--phases", f"{AWAY_SECONDS + 20}s,{PATIENCE_SECONDS - 20}s"], log)
     require("the warm-up", lambda: "warm-up:" in log.read_text(), 400)
 
     node.stop()
+    for spare in (node.dir / "intake").glob("spare-*"):
+        spare.unlink()
     files = {part: sum(file.stat().st_size for file in (node.dir / part).rglob("*") if file.is_file()) for part in ("tiles", "intake")}
     room = files["tiles"] * 47 // 193 - files["intake"]
+    print(files, room, "bytes of room;", *[line[:90] for line in log.read_text().splitlines() if "preload" in line], sep="\n", flush=True)
     shell(f"mount -o remount,size={shutil.disk_usage(node.disk).used + RESERVE_BYTES + room} {node.disk}")
-    print(files, room, "bytes of room,", len(cluster.status()["tiles"]), "tiles", flush=True)
     time.sleep(AWAY_SECONDS)
     node.start()
     began = time.monotonic()
