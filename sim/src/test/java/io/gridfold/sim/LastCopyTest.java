@@ -151,14 +151,21 @@ final class LastCopyTest {
     return removed;
   }
 
-  @Test
-  void outdatedFilesMakeNoRoomForACopyThatIsDamaged() {
+  /** A copy has no use for files that differ from its source's, so it would delete those. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outdatedFilesMakeNoRoomForACopyThatIsDamaged(boolean filesDiffer) {
     Settings settings =
         Scene.oneTile().with("scrubNanos", 36_000 * SECONDS).with("copyBytesPerSecond", 1L << 12);
     scene = new Scene(1, settings, 3);
     first = scene.nodes().get(0);
     second = scene.nodes().get(1);
     third = scene.nodes().get(2);
+    if (filesDiffer) {
+      third.resize(settings.with("hotBytes", 0L));
+      third.host().crash();
+      scene.rig.health().await();
+    }
     for (int i = 0; i < 40; i++) {
       scene.write(first, scene.newReadings(100));
     }
@@ -176,10 +183,11 @@ final class LastCopyTest {
     disk.paths().stream()
         .filter(path -> path.matches("intake/(spare.*|.*log)"))
         .forEach(disk::loseFile);
+    SimDisk likeTheCopy = filesDiffer ? first.host().disk() : disk;
     long bytes =
-        disk.paths().stream()
+        likeTheCopy.paths().stream()
             .filter(path -> path.matches(segments))
-            .mapToLong(disk::sizeBytes)
+            .mapToLong(likeTheCopy::sizeBytes)
             .sum();
     disk.fill(settings.tuning().reserveBytes() + bytes / 2);
     List<String> removed = watchRemovals(disk, segments);
