@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# run.sh LAUNCHER CASE [CASE]: faults under load, for about three minutes. A case takes 32 cores, or two run side by side on 16 each.
+# run.sh LAUNCHER CASE [CASE]: faults under load, for about three minutes. A case takes all cores, or two run side by side on 16 each.
 set -euo pipefail
 here=$(dirname "$(readlink -f "$0")")
 launcher=$1
-cores=$(($# > 2 ? 16 : 32))
+cores=$(($# > 2 ? 16 : $(nproc)))
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
