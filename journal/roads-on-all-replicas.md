@@ -53,3 +53,22 @@ We had suspected the parts, which have a table of ids each. They are a tenth. Th
 
 The first trial ran the old and the new cluster at once on one machine of 32 cores. That halved its speed, and two runs of three were out of time. In the other, which lacked the longer deadline and checked no answers, both refused the first request.
 The second took 3.9 s before and 3.6 after, and plain roads 1.7 and 1.3. The request took 18 s of CPU, with 10 of the 12 cores busy. So holding large queries to a third of the cores, while searches wait, cost a fifth at most.
+
+Then the new build ran alone, three times, on a quiet machine. Each request had a step of 12 s, and the times are in ms.
+
+```sh
+bin/gridfold bench --cores 0-3,4-7,8-11 --load-cores 12-23 --memory 13g --where --retention 21m --preload 9m --warm-up 8s \
+  --duration 0 --drill roads-with-sensors,roads-with-sensors,roads,roads-with-sensors --drill-time 12s --check 10
+```
+
+| run | the first with sensors; the others' p99 | later ones; p99 | plain roads | answers checked |
+| --- | --- | --- | --- | --- |
+| 1 | **3,970;** 86 | 1,840, 2,130; 26, 29 | 852 | 96 exact |
+| 2, which began with plain roads | **2,910;** 55 | 2,690; 49 | **1,070, 1,080** | 81 exact |
+| 3 | **2,900;** 70 | 2,100, 1,850; 33, 27 | 794 | 78 exact |
+
+No request and no query was refused. The one of 3,970 would have been before. The old build was not timed in turn with these: its figures are the 2.7 to 3.6 s of earlier runs.
+**So the later requests meet the target, with little room in one run, and a cluster's first does not.** The steps of the later ones were held. Those of the first were not, though a step of a minute would have had five times the queries.
+Of a road with sensors, the tool checks only the totals.
+
+A first request took about twice the CPU of a later one, so leaving sensors out of the warm-up was the wrong guess. That is the next thing to try, with its cost to a start and to the plain box.

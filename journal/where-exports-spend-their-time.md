@@ -67,3 +67,14 @@ The file has a floor of its own: `dd` took 4.8 s for the same gigabyte, nearly a
 An import is as flat as before. Of Parquet's, 44% is the one thread that spells cells and judges them: spelling 19, and judging 13. Cheaper spelling would save a tenth. Passing typed cells would save a third, but needs the rules for times and positions a second time. Neither is built.
 
 A restore sent four commands for each dataset, of which one made a dataset that its marks had just made. Without that, 106 datasets take 8.0 s for 11.2. The note and the end of the marks cannot share a request, whose line holds only one list of times.
+
+On a quiet machine, with the node and the command on the same four cores, and with equal totals afterwards:
+
+| seconds | now | before, in an earlier run | the aim |
+| --- | --- | --- | --- |
+| export as CSV | **6.9, 4.8, 5.0** | 6.6, 5.7, 6.0 | 3.9 |
+| as Parquet | 4.7, 4.2, 4.6 | 8.5, 7.1, 7.8 | 5 |
+| import of CSV | **9.8** | 12.7, 10.7, 10.6 | 8 |
+| of Parquet | **16.9** | 20.7, 16.0, 17.3 | 8 |
+
+The first export spent 6.9 s in the kernel, and the others 1.9. A CSV export's floor is still the node's one printing thread, which waits whenever a page is slow to come.
