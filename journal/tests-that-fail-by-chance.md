@@ -33,6 +33,7 @@ That happened to `DistantMachineTest`. The cure is to run a thousand seeds and m
 
 - **The first guess was a race for ports.** The stand-in asked for free ports, let them go, and bound them later, while its own HTTP listeners asked for any port. By arithmetic that hits about one training in a thousand. `HeldPorts` now keeps them bound, without listening, until the nodes do.
 - **The likelier cause is the training's low priority.** It was stopped for 12 s after every 3 or 6 s, as a busy machine would. One run of two failed with that message: the first TLS handshake had timed out, and only the later clients dialled again. By reading, a 408 did the same, and so did a founding that was repeated after its 503 and then refused as a second one. All three are now waited out.
+- **The next two runs showed one more.** The stand-in's threads get 3 s to end, and one still wrote to the folder that was being deleted. That no longer fails a warm-up, and the next start deletes the rest. It has no test, and the stopped training was not run again.
 
 The same faults ended a real node's warm-up early, with a warning.
 

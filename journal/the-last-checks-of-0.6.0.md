@@ -42,6 +42,7 @@ All ran once on e818a358, four to six at a time.
 
 - `saved-heads-end-a-smaller-node` and `clock-jump-spends-saved-allowance` gave up on the busy machine, and held once they waited longer.
 - `accepted-loss-of-tagged-rows-ends-nodes` wants one tile, and its feed now gets several. `slow-machine-holds-writes` wants a reader, and none was added.
+- `retentions-fill-the-ledger` was stopped after 25 minutes. Until then the ledger's logs stayed at a few MiB, and no node ended.
 - `map-chart-keeps-old-figures`, `leader-gives-up-sound-nodes` and `new-tile-waits-behind-copies` made none on 0.5.0 either.
 
 ### The load scripts
