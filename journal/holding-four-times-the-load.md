@@ -106,3 +106,4 @@ One machine cannot give three nodes 16 GiB and 23 GB of disk each while other wo
 - With 19 minutes stored under a retention, which bins are read from files, by whom, and why were they not in memory? What fills the page cache?
 - With 19 minutes of 2.5 x stored, is the load held when one of three machines dies, and when it comes back?
 - Is 4 x held for 30 minutes under a retention? If it is marginal on these machines, is 3.5 x, and how does a node return at that load?
+- Which multiple does the release hold for 30 minutes: 3, 3.5 or 4? One cluster of three each, side by side. And on a fourth, does long work that [offers its core](offering-the-core.md) shorten the slowest queries?
