@@ -11,7 +11,7 @@ their day; [the benchmarks](../docs/benchmarks.md) have the current ones.
 | storage | [The live slab](the-live-slab.md), [a window's two ends](the-windows-ends.md), [timelines](timelines.md), [side runs and the storm](side-runs.md), [slabs for runs](slabs-for-runs.md), [the cost of a query](the-cost-of-a-query.md), [a search on a real node](a-search-on-a-real-node.md), [cuts and tags in the files](cuts-in-files.md), [rewriting an old hour once](old-hours-once.md), [shipping it](shipping-old-hours.md), [the cost of a row](the-cost-of-a-row.md), [a hot index that lost](a-hot-index-that-lost.md), [past the index](past-the-index.md), [the hot index](the-hot-index.md), [a row held once](a-row-held-once.md), [rows out of order, and bursts](rows-out-of-order.md), [who keeps what in memory](who-keeps-what-in-memory.md), [the heap under a flood](the-heap-under-a-flood.md), [the feed at its limit](the-feed-at-its-limit.md), [floods of rows](floods-of-rows.md), [bounds on floods](bounds-on-floods.md), [sensors that pass](sensors-that-pass.md), [one memory account](one-memory-account.md), [one memory queue](one-memory-queue.md), [regions and ranges of values](regions-and-values.md), [heat maps](heat-maps.md), [one walk](one-walk.md), [tags](tags.md), [filters as boxes](filters-as-boxes.md), [the start of each column](the-start-of-each-column.md), [where exports spend their time](where-exports-spend-their-time.md), [sensors and percentiles](sensors-and-percentiles.md), [tallies without hashes](tallies-without-hashes.md), [sensors by leaf](sensors-by-leaf.md), [long windows and many roads](long-windows-and-many-roads.md), [roads on all replicas](roads-on-all-replicas.md), [the slab's file](the-slab-file.md), [checking what is read](checking-what-is-read.md), [damage](damage.md), [erasing](erasing.md) and [at full load](erasing-at-full-load.md), [thirty days](thirty-days.md), [a packed map](a-packed-map.md), [old hours](old-hours.md), [packing the index](packing-the-index.md) |
 | the process | [The peer transport](peer-transport.md), [starting a node](starting-a-node.md), [the first seconds](the-first-seconds.md), [one warm-up](one-warm-up.md), [starting warm](starting-warm.md), [ready means warm](ready-means-warm.md), [an idle node](an-idle-node.md), [scalar and vector kernels](scalar-and-vector-kernels.md), [vectors on the heap](vectors-on-the-heap.md), [catching up below the queries](catching-up-below-the-queries.md), [coming back under load](coming-back.md) and [its checks in 0.4.1](coming-back-on-one-machine.md), [a gateway first](a-gateway-first.md), [faults under load](faults-under-load.md), [keeping a node within reach](keeping-a-node-within-reach.md), [the failure tail](the-failure-tail.md), [a node within its limits](a-node-within-its-limits.md), [secrets that change](secrets-that-change.md), [asking whether a node may stop](may-stop.md), [clocks without a majority](clocks-without-a-majority.md), [clocks that are wrong alike](clocks-that-are-wrong-alike.md) |
 | clients | [Incremental backups](incremental-backups.md), [one identity for a series](one-identity-for-a-series.md), [proof before a drop](proof-before-a-drop.md), [one history for each repository](one-history-for-each-repository.md), [an export outlives a node](an-export-outlives-a-node.md). [What a request costs](http-costs.md), [the memory of requests](http-memory.md), [reading input](reading-input.md), [declared measurements](declared-measurements.md), [feeds as they are sent](feeds-as-they-are-sent.md), [retries and hedging](client-retries.md), [late requests](late-requests.md), [a deletion names its cut](a-deletion-names-its-cut.md) and [yields to writes](a-deletion-yields-to-writes.md), [Parquet](parquet.md), [tokens for customers](tokens-for-customers.md), [half-understood input](half-understood-input.md), [rules for input](rules-for-input.md), [text with two meanings](text-with-two-meanings.md), [rules in place of detectors](rules-in-place-of-detectors.md), [a pipe as a feed](a-pipe-as-a-feed.md), [what other programs write](what-other-programs-write.md), [what a client may claim](what-a-client-may-claim.md), [offsets name their dataset](offsets-name-their-dataset.md), [several values in one report](several-values.md), [Avro and Protobuf](avro-and-protobuf.md), [the dispatcher's map](the-dispatchers-map.md), [a map that does not mislead](a-map-that-does-not-mislead.md) |
-| measuring | [Speed of the whole system](system-speed.md), [what the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md), [checking a benchmark's answers](checking-benchmark-answers.md), [drills for the main job](drills-for-the-main-job.md), [QuestDB as a peer](questdb-as-a-peer.md), [the figures of 0.3.1](figures-of-0.3.1.md), [of 0.4.0](figures-of-0.4.0.md), [of 0.4.1](figures-of-0.4.1.md) and [of 0.5.0](figures-of-0.5.0.md), [single runs](single-runs.md), [what the fixes of 0.4.1 cost](what-the-fixes-cost.md), [four times the load](four-times-the-load.md), [getting into it](getting-into-four-times-the-load.md), [a run of two hours](a-run-of-two-hours.md), [a record of tags and backups](a-record-of-tags-and-backups.md), [a check of tags, backups and run slabs](a-check-of-tags-backups-and-run-slabs.md), [a node that ends unasked](a-node-that-ends-unasked.md), [the truth about overload](the-truth-about-overload.md), [where the time goes](where-the-time-goes.md), [holding four times the load](holding-four-times-the-load.md) |
+| measuring | [Speed of the whole system](system-speed.md), [what the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md), [checking a benchmark's answers](checking-benchmark-answers.md), [drills for the main job](drills-for-the-main-job.md), [QuestDB as a peer](questdb-as-a-peer.md), [the figures of 0.3.1](figures-of-0.3.1.md), [of 0.4.0](figures-of-0.4.0.md), [of 0.4.1](figures-of-0.4.1.md), [of 0.5.0](figures-of-0.5.0.md) and [of 0.6.0](figures-of-0.6.0.md), [single runs](single-runs.md), [what the fixes of 0.4.1 cost](what-the-fixes-cost.md), [four times the load](four-times-the-load.md), [getting into it](getting-into-four-times-the-load.md), [a run of two hours](a-run-of-two-hours.md), [a record of tags and backups](a-record-of-tags-and-backups.md), [a check of tags, backups and run slabs](a-check-of-tags-backups-and-run-slabs.md), [a node that ends unasked](a-node-that-ends-unasked.md), [the truth about overload](the-truth-about-overload.md), [where the time goes](where-the-time-goes.md), [holding four times the load](holding-four-times-the-load.md) |
 | testing | [Seeds that flipped](seeds-that-flipped.md), [writes in doubt](checking-unacknowledged-writes.md), [checking the strict rules](checking-the-strict-rules.md), [planted bugs](planted-bugs.md), [tests that proved too little](tests-that-proved-too-little.md), [tests that fail by chance](tests-that-fail-by-chance.md), [checking the second fixes](checking-the-second-fixes-of-0.5.1.md) and [the third](checking-the-third-fixes-of-0.5.1.md), [checking the changed tests](checking-the-changed-tests.md), [the last checks of 0.4.1](the-last-checks-of-0.4.1.md), [of 0.5.0](the-last-checks-of-0.5.0.md), [of 0.5.1](the-last-checks-of-0.5.1.md) and [of 0.6.0](the-last-checks-of-0.6.0.md), [the limits and changed tests of 0.5.0](checking-the-limits.md), [the changed tests of 0.5.1](checking-the-changed-tests-of-0.5.1.md), [the tests of folders, input and load](checking-the-tests-of-folders-input-and-load.md), [those of backups and commands in 0.6.0](checking-the-tests-of-backups-and-commands.md), [a record of the new ledger](a-record-of-the-new-ledger.md) and [of the new store](a-record-of-the-new-store.md), [one of erasing and returns](a-record-of-erasing-and-returns.md) and [one of half an hour](a-record-of-half-an-hour.md), [the promises of 0.6.0](the-promises-of-0.6.0.md) and [its last records](the-last-records-of-0.6.0.md), [counting copies](counting-copies.md), [the layout](layout-review.md), [two cores](checks-on-two-cores.md), [checks side by side](checks-side-by-side.md), [the final check](final-check.md), [checking one cluster](checking-one-cluster.md), [a review of 0.4.0](a-review-of-0.4.0.md) and [a second](a-second-review.md) |
 | the manual | [A short manual](a-short-manual.md), [where the documents disagreed](where-the-documents-disagreed.md) |
 | bugs | [One file for each since 0.4.1](bugs), and [the open leads](leads-after-the-first-fixes-of-0.5.1.md). Earlier ones, found by [the simulation](bugs-found-by-simulation.md), [the consensus storms](consensus-bugs.md), [`chaos`](bugs-found-by-chaos.md) and [reading](faults-found-by-reading.md) |
