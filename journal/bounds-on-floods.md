@@ -102,7 +102,7 @@ Its cores were 90 to 95% busy throughout, so no controller could have stored mor
 | --- | --- |
 | **fetching ids in batches** as a part is written, so that their misses overlap | Kept. Writing them fell from 11% of the node's time to 4.5% |
 | counting ended tables apart, so that they hurry a checkpoint and slow the feed, and end no front | Side rows stayed at 1%. But the heap was fuller: 8 full collections for 1, and 1.7 million rows a second for 2.1. [The patch](../experiments/overload/README.md) |
-| tables in pages of a megabyte, or outside the heap | Not built. It is what would end the stalls |
+| tables in pages of a megabyte, or outside the heap | Not built then. [Pages came later](sensors-that-pass.md), and were not enough by themselves |
 
 At the limit the cores are full with rows of 1.2 µs, so a flood of rows of 1.8 µs can store two thirds of it, plus what it puts off. **90% is out of reach** until a new sensor costs about as little as a known one.
 

@@ -61,6 +61,30 @@ A slab's beginning also made two copies of the whole head, which each folding th
 At 4 x the collector begins to mark at about 1.6 GB of 3.9, which is less than is live, so it marks more than once a second. With `-XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=62`, one node with a minute stored marked half as often, and paused for 19 ms a second in place of 31.
 That is one run each, on a busy machine. **It is not the default,** since it leaves less room for large arrays and has met neither a flood nor a full store.
 
+## A flood on three nodes
+
+Three nodes of four cores and 13g ran on a quiet EPYC, alternately, under one generator, with **seconds stored** beforehand. They were offered 6.5 million rows a second from 32 million cars for 15 s, and 2,000 queries.
+
+    experiments/overload/flood-of-rows BUILD 86 --check 5 --preload 2s --warm-up 3s --feed-limit 2.6e6 --phases 15s:2000:250%,20s:2000 --recovery-time 8s
+
+| | e818a358 | 97d2c4e3 | target |
+| --- | --- | --- | --- |
+| million rows a second in the flood | 2.02; 2.20; 2.14 | **2.75; 3.10; 3.44** | 90% of the limit |
+| its last 5 s | 2.10; 1.71; 1.47 | 2.92; 3.28; 3.90 | |
+| good queries in it | 93%; 93%; 96% | **97%; 98%; 99%** | 95% |
+| the worst p99 of any 5 s, ms | 836; 950; 856 | 324; 291; 219 | |
+| full collections on the three nodes; the longest, ms | 23, 33, 42; 408 | **1, 2, 0;** 249 | none |
+| the backlog was gone, in s from the flood's start | not by 45 to 50 | 55; 46; 49 | |
+| answers checked | none | none; 50; 49. None was wrong | |
+
+Runs with no check were ended at their 86 s, and their figures are from the timeline. The generator was late in the last run. **The builds differ by other commits too,** among them one to the controller of writes.
+
+- **The limit was not searched for.** 2.6 million is an earlier guess, and all three runs stored more. Of each run's own best 5 s, the flood had 91, 84 and 88%. A sustained limit lies below such a peak, so the target is probably met, but that is not shown.
+- **Being level 10 s after the backlog was not measured,** since the queries ended before the backlog did.
+- **Full collections are rare, and not gone.** Their logs were not kept. The likely cause is a merge's arrays, which still lie in one piece.
+- The backlog comes in no order, and is stored at 0.9 to 2.2 million a second while 2 to 5 cores are idle. That is the next thing to trace.
+- The storm was not worked on.
+
 ## Repeats
 
 A row that comes again is compared with its stored twin, whose sensor is only in a file. That is three pages in turn, or up to seven if the bin has left memory, and each row waited for its own in the thread that applies.
