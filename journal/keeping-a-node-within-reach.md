@@ -80,7 +80,8 @@ That last case stands for one step of a rolling restart. A whole one was not run
 To be ready at 25 s it would apply 12 million rows fewer, and need about 125 of the 100 that it has. That agrees with [the earlier count](faults-under-load.md#the-roofline-of-a-return), where holding the warm-up back and a gentler pace both lost, as did [profiles in the start cache](ready-means-warm.md#the-start-caches-profiles).
 The stand-in gets almost no core until the node has caught up, and then needs 7 to 12 s. One that left out its writes when a real feed has warmed them might save 2 or 3 s, and was not built.
 
-A start now holds its first scrub back until the node has been ready. With 19 minutes stored, that read 15 GB at 400 MB a second beside the loading of slabs. It was not timed, and these runs had too little stored to show it.
+**Holding the first scrub back until the node is ready was built, and taken back.** With 19 minutes stored, that scrub reads 15 GB at 400 MB a second beside the loading of slabs. These runs had the change, but too little stored to show a gain.
+A lone node with a damaged file then rearranged its sound ones before it found the damage and stopped, which `HarmedFilesTest` forbids. It failed on all of 12 seeds with the change, and on none without.
 
 ## What was not built
 

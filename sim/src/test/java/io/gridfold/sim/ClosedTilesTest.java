@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.control.health.ControlMessage;
-import io.gridfold.node.Node;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
@@ -16,7 +15,6 @@ import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileMessage;
 import io.gridfold.tile.replica.Holdings;
 import io.gridfold.tile.replica.Loads;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -71,26 +69,6 @@ class ClosedTilesTest {
     assertTrue(read < status.sealedBytes() / 2, read + " of " + status);
     scene.ask(node);
     assertTrue(scene.rig.history().check().exact() > 0);
-  }
-
-  @Test
-  void itHurriesThroughThemOnlyOnceItIsReady() {
-    Scene scene = withOneSealedTile(SLOW_DISKS, 3);
-    Member node = scene.rig.health().inLedger("member").getFirst();
-    var started = new ArrayList<Node>();
-    node.prepareWith(process -> {
-      process.beginWarmUp();
-      started.add(process);
-    });
-    node.host().crash();
-    long bytes = scene.rig.health().of(node).orElseThrow().sealedBytes();
-    long nanos = (2 + 2 * bytes / SLOW_DISKS.tuning().copyBytesPerSecond()) * SECONDS;
-    scene.world.runFor(nanos);
-    assertEquals(1, scene.rig.health().of(node).orElseThrow().uncheckedTiles());
-
-    started.getLast().endWarmUp();
-    scene.world.runFor(nanos);
-    assertEquals(0, scene.rig.health().of(node).orElseThrow().uncheckedTiles());
   }
 
   @Test

@@ -93,9 +93,7 @@ final class Scrubber {
           .forEach(round.waiting::add);
     }
     // A copy that has not been read is not healthy, so it is read as fast as one would be made.
-    // But catching up and loading slabs need the disk and the cores first.
-    boolean hurries = !unchecked.isEmpty() && !context.peers().isStarting(context.self());
-    round.allow(Math.max(roundBytesPerTick, hurries ? copyBytesPerTick : 0));
+    round.allow(Math.max(roundBytesPerTick, unchecked.isEmpty() ? 0 : copyBytesPerTick));
     verifying.allow(VERIFY_PACE_FACTOR * copyBytesPerTick);
   }
 
