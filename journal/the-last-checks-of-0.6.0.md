@@ -15,14 +15,14 @@ CI runs none of these scripts, so they rot unseen. Those of the earlier finds ar
 
 ## The scripts
 
-All ran once on e818a358, four to six at a time.
+All ran once on e818a358, four to six at a time. Three of 0.4.0's ran again later, for want of a library or of time.
 
 | scripts | ran | held as they are | the others |
 | --- | --- | --- | --- |
 | of the bugs of 0.5.0 | 83 | 69 | one is the first fault above, and 13 are below |
 | of the bugs of 0.4.0 | 77 | 70 | below |
 | of the review of 0.5.1 | 27 | 25 | below |
-| `known-issues` that CI leaves out, and that need few cores | 75 | 73 | the third fault above, and `dear-queries-in-overload`. That gave 5% of its capacity for percentiles on its two shared cores, which proves nothing |
+| `known-issues` that CI leaves out, and that need few cores | 75 | 73 | the third fault above, and `dear-queries-in-overload`. That gave 5% of its capacity for percentiles on its two shared cores. It held in a second run, below, so it needs quiet cores to prove either |
 
 ### Where a new rule changes the outcome
 
@@ -63,3 +63,14 @@ On 59bbf57c or bce35f06 it held for 0.1.0, 0.3.1, 0.4.0, 12879983, 0.5.0 and 0.5
 
 From a fresh clone, the README's `demo` built and served, and its `local` and `curl` lines worked. Both had a small `--memory`.
 The built archive did a twentieth of the main job outside the checkout, with ten minutes stored: 317 checked answers were exact, and no query was refused.
+
+## Once more, at the end
+
+These ran on the code of 97d2c4e3, once each. **One change came after them:** e60ce1ed, which no longer holds the first scrub back until a node is ready.
+
+| check | outcome |
+| --- | --- |
+| the six upgrades, that of 0.5.1 with nodes of 1g and 344,000 readings | held |
+| the 83 scripts of 0.5.0's bugs, with the steps above | 75 held, the old ingest's among them. The other eight are the five refused backups, the two old scripts of an unreadable object, and the one that wants one tile |
+| twelve of `known-issues` on copies, drains, elections, exports and repositories, and `dear-queries-in-overload` | held |
+| the README from a fresh clone, and the small main job from the archive | worked. 206 checked answers were exact, and no query was refused |
