@@ -88,7 +88,8 @@ Taking is about 45 ns for the peer's segments, 35 for its own rows and 40 in the
 | the same with 0.2% up to two and a half hours late; 150 s | 52 | 9 | 8 | 6 |
 
 In the last two, the preload's checkpoints wrote segments far over `segment-rows`. A node never rewrites those, and each replica had others, which probably is why their hours differed. Default settings make none.
-So whoever lowers `segment-rows` must lower `tail-rows` with it. **Rows that are hours late seem to cost much of the gain,** at least after a bulk load; the cause was not sought. No run had hours of full size on real nodes.
+So whoever lowers `segment-rows` must lower `tail-rows` with it. **Rows that are hours late seem to cost much of the gain,** at least after a bulk load; the cause was not sought. [A later run](two-hours-of-old-hours.md) had hours of 20 minutes, and refused none.
+
 ## The page cache
 
 A tile's hour is 1.3 GB, and as much again is written. A node of 13g on 16 GiB has about 3 GB of page cache. Since Linux 6.3 the kernel also ignores the use of mappings that are advised to be random, as all of ours are
