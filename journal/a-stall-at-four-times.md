@@ -39,4 +39,4 @@ A client that keeps its order, as the Kafka ingest and `import` do, is limited b
 
 **A wrong guess:** that quick refusals would let fresh writes through the client's queue. They would need 3,000 to 10,000 bodies a second, and the network gave out first.
 
-Two faults of the controller did show. The floor's usual rate learnt the stall itself, and fell from 54 MB a second to 5, just before the backlog came. And the delayed flow was held to a page a second whenever tiles lagged, even if the live flow had no use for the room.
+Two faults of the controller did show. The floor's usual rate learnt the stall itself, and fell from 54 MB a second to 5, just before the backlog came. And the delayed flow was held to a page a second whenever tiles lagged, even if the live flow had no use for the room. [Both are mended](a-feed-that-sank.md), and a later run [came back from a shorter stall](holding-four-times-the-load.md#the-release-on-busy-hosts) with 19 minutes stored.

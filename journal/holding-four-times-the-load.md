@@ -83,6 +83,31 @@ That too is one run, with those savings or some of them. It never reached its re
 **A node that was away for 17 s at 3.5 x had not recovered two minutes later.** It had to copy tiles again, and its disk of 24 GB had no room for the copies beside the old files.
 Meanwhile the cluster refused a quarter of all queries, most of them at that node, and 51 to 84% were good. The feed was whole again 30 s after the node's start. Two nodes cannot carry 3.5 x, so the refusals are to be expected, but the stall is not: **a disk that is over half full can keep a returning node from catching up.**
 
+## The release, on busy hosts
+
+These are single runs of 97d2c4e3, with the same command, side by side on EPYCs of family 25. They began with 15 and 18 minutes stored. **Neither was held, and both were worse than the runs above.**
+The hosts were calm when they were picked, and then took 0.1 to 1.6 of each node's four cores. That probably is the difference, but the two builds did not run on the same machines.
+
+| | 4 x | 3 x |
+| --- | --- | --- |
+| minutes held, of 30 | 2 | 2 |
+| a query's median; the median minute's p99, in ms | 20; 240 | 14; 160 |
+| queries refused or unanswered | 4.3%, nine tenths of them in three minutes | 0.05%, all in two minutes |
+| attempts to write that were refused | 51,800 | 2,700 |
+| cores, of 12 | 8.7 | 7.7 |
+| taken by the hosts, as a mean for each node | 0.2 to 0.3 | 0.25, 0.3 and **0.8** |
+| full collections on a node | 84 to 124, all in those three minutes | none |
+| answers checked | 48, all exact | 40, all exact |
+
+At 3 x the first two minutes were held, at a p99 of 49 and 36 ms. One host then began to take 0.7 to 1.0 cores, and the p99 stayed at 116 or more. **So a node that loses a fifth of its cores sets the tail:** every replica applies every row, and the keeper of a tile's older minutes cannot be passed over.
+
+At 4 x the feed stalled in the twelfth minute, for a cause that was not traced. The load machine was late then, and each disk had only 1 GB left. The feed was scrambled as [in the other stall](a-stall-at-four-times.md), and a fifth of the queries were good.
+This time the cluster **recovered by itself, after 150 s.** Heads that span the disorder filled the heap meanwhile.
+
+A run at 3.5 x was given up in its preload, since a host took 4.8 of one machine's eight cores. A search's cost and the rest are in [a profile](a-search-on-a-real-node.md) of another run, which also was not held once a host took one to two cores.
+
+**No multiple above 1 x has thus been held in every one of 30 minutes.** The limit is the slowest node's spare cores: 4 x needs about 2.7 of four, and the tail passes 50 ms once under one is idle.
+
 ## With one of three dead
 
 This is 71d3e3a0 at 2.5 x, with 19 minutes stored. The leader was killed, and started four minutes later. Of 156 checked answers, 155 were exact and one within bounds.
