@@ -85,8 +85,8 @@ final class Recorder {
   private void feed(int dataset, int rows) {
     int most = dataset == Feed.FLEET ? 768 : 32;
     Semaphore open = new Semaphore(most);
-    // A place holds an acknowledged batch of the last minute or so, or none yet.
-    var acknowledged = new AtomicReferenceArray<Feed.Batch>(cars[dataset] / rows * 12);
+    // A place holds an acknowledged batch of the last six minutes, or none yet.
+    var acknowledged = new AtomicReferenceArray<Feed.Batch>(cars[dataset] / rows * 72);
     for (long first = 0; ; first += rows) {
       long due = start + first * Feed.TICK_MS / cars[dataset];
       if (due >= end || now() > end + 30_000) {
@@ -103,11 +103,11 @@ final class Recorder {
       int place = (int) (first / rows % acknowledged.length());
       Thread.startVirtualThread(() -> {
         Feed.Batch earlier = acknowledged.get(random().nextInt(acknowledged.length()));
-        boolean recent = earlier != null && earlier.time() > clock(dataset, now()) - 400_000;
+        boolean recent = earlier != null && earlier.time() > clock(dataset, now() - 400_000);
         if (send(batch, recent ? earlier : batch, Integer.MAX_VALUE)) {
           acknowledged.set(place, batch);
         }
-        if (recent && random().nextInt(1000) == 0) {
+        if (recent && random().nextInt(400) == 0) {
           send(earlier, earlier, 1);
         }
         open.release();
@@ -179,14 +179,21 @@ final class Recorder {
     }
   }
 
-  /** Gives a batch up after two tries, so that some stay in doubt for good. */
+  /** Gives a batch up after two tries, so that some stay in doubt. A few come again much later. */
   private void floodRows(Feed.Kind kind) {
     int rows = 4000;
     long first = floodReports.getAndAdd(rows);
     var batch =
         new Feed.Batch(
             ids.incrementAndGet(), Feed.FLEET, kind, Feed.FLOOD_CARS, first, rows, now());
-    send(batch, batch, 2);
+    long again = now() + random().nextLong(180_000);
+    if (send(batch, batch, 2) && random().nextInt(40) == 0 && again < end - 10_000) {
+      threads.execute(
+          () -> {
+            sleepUntil(again);
+            send(batch, batch, 2);
+          });
+    }
   }
 
   private void erase(int dataset) {
