@@ -46,3 +46,12 @@ In one run of `StoreBench` that loop was a tenth of all searching, and in anothe
 | an edge's loop with no high sums and no test of ranks | a fifth of 5% |
 
 **A wrong guess:** the first sample said that tails were a third of a search, and I had designed an index for them. On the real node they are an eighth.
+
+## Before and after, on one node
+
+`experiments/store/directions` ran e818a358 and e60ce1ed alternately, three times each, on four cores of a busy machine. The builds differ by other changes too. All 504 checked answers were exact.
+
+| µs of searching a query | before | after |
+| --- | --- | --- |
+| the plain mix | 191, 198, 200 | 170, 187, 181 |
+| with a `where`, in its second step | 492, 540, 472 | 539, 504, 500 |
