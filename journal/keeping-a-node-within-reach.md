@@ -83,6 +83,29 @@ The stand-in gets almost no core until the node has caught up, and then needs 7 
 **Holding the first scrub back until the node is ready was built, and taken back.** With 19 minutes stored, that scrub reads 15 GB at 400 MB a second beside the loading of slabs. These runs had the change, but too little stored to show a gain.
 A lone node with a damaged file then rearranged its sound ones before it found the damage and stopped, which `HarmedFilesTest` forbids. It failed on all of 12 seeds with the change, and on none without.
 
+## A sudden start, and a power loss
+
+`run.sh LAUNCHER cold` ran e60ce1ed and 9f9458ca alternately, three times each, at 1 x with three minutes preloaded. **The machine was not the quiet one:** the runs had 24 cores, and other work had the rest and the same disk.
+30,000 queries a second, 85% of the most that were held, began at once. Then all nodes were killed, lost their page cache, and started after 3 s. Of 230 and 258 checked answers, 42 and 22 were within bounds and the others exact.
+
+| | this build | | | 0.5.1 | | |
+| --- | --- | --- | --- | --- | --- | --- |
+| **the sudden start:** good in the first 10 s, where the generator was late | 90% | over 99% | over 99% | 12% in its last 2 s | 8% | 5% |
+| queries missed then | 5,554 | 0 | 0 | 10,023 | 6,612 | 6,933 |
+| the worst node's p99 from 10 to 15 s, ms | 34 | 32 | 15 | 2,970 | 3,000 | 1,750 |
+| from 15 to 23 s | 50 | 19 | 22 | 803 | 146 | 41 |
+| attempts to write that were refused | 0 | 0 | 0 | 67 | 30 | 10 |
+| **the power loss:** the last node answers after, s | 14 | 10 | 11 | 11 | 12 | 11 |
+| queries missed from 12 to 25 s | 1,452 | 0 | 888 | 4,849 | 4,894 | 2,031 |
+| attempts to write that were refused then | 11,611 | 11,494 | 12,349 | 3,649 | 2,303 | 1,431 |
+| the backlog is stored after, s | 27 | 28 | 28 | 21 | 17 | 16 |
+| the worst node's p99 from 25 to 33 s, ms | 209 | 281 | 274 | 56 | 26 | 21 |
+| the last node is ready after, s | 37 | 37 | 36 | 24 | 20 | 21 |
+
+The sudden start meets its target, in one run only just. **The power loss misses both of its own, and the load is held later than with 0.5.1.** Fewer queries fail, but the backlog takes 6 to 12 s longer.
+The cause was not traced. Two things are new since then. The stand-in and its compiling share the cores until about the 35th second, where 0.5.1 warmed only the code that real requests ran. And writes that are sent again now give way to queries.
+The next step is this case with `--warm-up off` on the nodes, which tells the two apart. If it is the stand-in, a node that clients already need should end it.
+
 ## What was not built
 
 | option | why not |
