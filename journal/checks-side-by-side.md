@@ -77,3 +77,5 @@ So those are left out. It costs one planted bug, `a-late-tile-has-no-bound`.
 - **The optimising compiler would speed the linters up.** The server took 51 s in place of 67, for twice the CPU.
 - **A module's tests can be chosen by their package.** Three classes lie in another module's, and would have been dropped with no word. They are chosen by their files.
 - **Running the tests of what was touched is enough before a merge.** After about 50 commits checked so, the first full run had 11 tests that failed for other causes than time. One was a real fault in a restore's message, and one showed two old livelocks in elections.
+
+**Timed at last, it took 367 s,** from a fresh clone of 4990446c on 32 idle cores, with no Java file to lint. The build took 53 s and the simulation's step 314, so the five minutes are missed, and so were the estimates. All the checks took 955 s on 28 cores beside other work.
