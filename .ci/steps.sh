@@ -63,24 +63,39 @@ build() {
 }
 
 # Runs Maven's goals on the build. The phase "compile" does nothing but let modules find each other.
+# A test runner empties its temporary folder, so two that shared one could lose their lists of tests.
 on_build() {
   maven -Dnolint -Dmaven.main.skip -Dmaven.resources.skip -Dsurefire.failIfNoSpecifiedTests=false \
-    -Dfailsafe.failIfNoSpecifiedTests=false --also-make compile "$@"
+    -Dfailsafe.failIfNoSpecifiedTests=false "-DtempDir=runner-$BASHPID" --also-make compile "$@"
+}
+
+# Fails unless a folder has a report of each class, which is given as a file, Class or Class#method.
+require_reports() {
+  local reports=$1 test class missing=()
+  for test in "${@:2}"; do
+    class=$(basename "${test%#*}" .java)
+    compgen -G "$reports/TEST-*.${class}[.\$]*" >/dev/null || missing+=("$class")
+  done
+  ((${#missing[@]} == 0)) || {
+    echo "These classes did not run: ${missing[*]}"
+    return 1
+  }
 }
 
 # Runs a module's unit tests, but not those of the modules below it, nor the classes that a file
 # lists. Of those it runs only what the file gives as Class#method. Further arguments go to Maven.
 test_module() {
   local module=$1 left_out=$2 tests
-  tests=$(find "$module/src/test/java" -name '*Test.java' -printf '%P\n' | while read -r file; do
+  mapfile -t tests < <(find "$module/src/test/java" -name '*Test.java' -printf '%P\n' | while read -r file; do
     class=$(basename "$file" .java)
     if grep -qx "$class" "$left_out"; then
       grep "^$class#" "$left_out" || true
     else
       echo "$file"
     fi
-  done | paste -sd,)
-  on_build --projects "$module" surefire:test "-Dtest=$tests" "${@:3}"
+  done)
+  on_build --projects "$module" surefire:test "-Dtest=$(printf '%s,' "${tests[@]}")" "${@:3}"
+  require_reports "$module/target/surefire-reports" "${tests[@]}"
 }
 
 # Starts that as a step for each of the clients' modules. Their tests have time-outs of seconds.
@@ -98,9 +113,10 @@ start_heavy_tests() {
   step cli test_module cli "$@" -Dtest.forks=2
 }
 
-# Runs the tests that start real nodes. Any arguments go to Maven.
+# Runs those of the tests that start real nodes which are given, as Class or Class#method.
 test_real_nodes() {
-  on_build --projects cli failsafe:integration-test failsafe:verify "$@"
+  on_build --projects cli failsafe:integration-test failsafe:verify "-Dit.test=$(printf '%s,' "$@")"
+  require_reports cli/target/failsafe-reports "$@"
 }
 
 # Checks the format, and compiles with Error Prone and NullAway. It leaves the build alone.
@@ -141,8 +157,9 @@ lint_scripts() {
   shfmt --diff --indent 2 --case-indent "${scripts[@]}"
   flake8 --config known-issues/.flake8 cli/src/test
   mypy --strict --cache-dir /dev/null --ignore-missing-imports --explicit-package-bases cli/src/test/resources
-  flake8 --config known-issues/.flake8 known-issues known-issues/run sim/model
-  mypy --strict --cache-dir /dev/null known-issues known-issues/run sim/model
+  flake8 --config known-issues/.flake8 {known-issues,regressions}{,/run} sim/model
+  mypy --strict --cache-dir /dev/null known-issues known-issues/run regressions sim/model
+  MYPYPATH=known-issues mypy --strict --cache-dir /dev/null regressions/run
   clang-format --dry-run --Werror sim/model/votes.cpp
   cppcheck --quiet --enable=warning,portability,performance --error-exitcode=1 sim/model/votes.cpp
   promtool test rules deploy/alerts-test.yml

@@ -30,6 +30,10 @@ class NoTrial(Exception):
     """The trial could not be made, so it says nothing about the bug."""
 
 
+class Skipped(Exception):
+    """This machine or checkout cannot run the trial at all."""
+
+
 def until(test: Callable[[], T], seconds: float) -> T:
     """Gives the first true result, or the last one when the time is up."""
     end = time.monotonic() + seconds
@@ -82,7 +86,7 @@ def repeat(step: Callable[[], object], pause: float, threads: int = 1) -> Callab
 
 
 def run(trial: Callable[[], Verdict], isolated: bool = False) -> NoReturn:
-    """Exits with 1 if the bug showed, 0 if not, and 2 if there was no trial.
+    """Exits with 1 if the bug showed, 0 if not, 2 if there was no trial, and 3 if none can be made here.
 
     An isolated trial has its own network and mounts, which needs root.
     """
@@ -97,6 +101,8 @@ def run(trial: Callable[[], Verdict], isolated: bool = False) -> NoReturn:
             finally:
                 over.set()
         status, line = (1, f"BUG: {seen}") if showed else (0, f"HELD: {seen}")
+    except Skipped as reason:
+        status, line = 3, f"SKIPPED: {reason}"
     except (Exception, KeyboardInterrupt) as failure:
         traceback.print_exc()
         status, line = 2, f"NO TRIAL: {failure!r}"
@@ -107,7 +113,8 @@ def run(trial: Callable[[], Verdict], isolated: bool = False) -> NoReturn:
 def _isolate() -> None:
     if "GRIDFOLD_TRIAL_ISOLATED" not in os.environ:
         unshare = ["unshare", "--net", "--mount"]
-        subprocess.run([*unshare, "true"], check=True)
+        if subprocess.run([*unshare, "sh", "-c", "ip link set lo up && mount -t tmpfs probe /mnt"], capture_output=True).returncode:
+            raise Skipped("it needs root's right to make namespaces and mounts")
         os.environ["GRIDFOLD_TRIAL_ISOLATED"] = "1"
         os.execvp("unshare", [*unshare, sys.executable, *sys.argv])
     shell("ip link set lo up")

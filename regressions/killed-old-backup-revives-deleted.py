@@ -1,13 +1,13 @@
 """A backup of 0.5.0 is killed. After the upgrade a dataset is deleted and made again, and a restore must give it no old reading.
 
 With --expired it stays, and a retention drops its readings: eight backups with no --keep later, the repository must not have them.
-In the control no backup is killed. GRIDFOLD_OLD_HOME must name a built 0.5.0.
+In the control no backup is killed.
 """
-import os
 import signal
 import sys
 import time
 
+from harness import releases
 from harness.archives import held
 from harness.backups import command, lone
 from harness.cluster import PORT, Cluster
@@ -16,7 +16,7 @@ from harness.trial import CONTROL, GRIDFOLD, NoTrial, Verdict, new_folder, requi
 
 
 def trial() -> Verdict:
-    old = os.environ["GRIDFOLD_OLD_HOME"] + "/bin/gridfold"
+    old = releases.launcher("0.5.0")
     cluster, repository, log = Cluster("a", "512m", founders=1), new_folder(), new_folder() / "log"
     cluster.nodes[0].launcher = old
     node, = cluster.start()

@@ -1,18 +1,18 @@
 """A lone node must never mix a folder that it has upgraded with a part of one that the earlier release went on writing.
 
-GRIDFOLD_OLD_HOME must name a built checkout of 0.4.0 to 0.5.1. That release must also refuse the upgraded folder, and do it
+The old release, 0.5.1, must also refuse the upgraded folder, and do it
 no harm. The control mixes nothing.
 """
-import os
 import time
 
+from harness import releases
 from harness.cluster import Cluster
 from harness.histories import count, counts_until_it_stops, put_back, start, stop_and_copy, write
 from harness.trial import CONTROL, GRIDFOLD, Verdict, run
 
 
 def trial() -> Verdict:
-    old = os.environ["GRIDFOLD_OLD_HOME"] + "/bin/gridfold"
+    old = releases.launcher("0.5.1")
     cluster = Cluster("a", "512m", ["checkpoint=1s"], founders=1)
     cluster.nodes[0].launcher = old
     [a] = cluster.start()

@@ -1,10 +1,10 @@
 """An upgraded node must take back a sound file of its own buffer that was missing at one start.
 
-0.5.0 wrote the file. In the control 0.5.1 did. GRIDFOLD_OLD_HOME must name a built 0.5.0.
+0.5.0 wrote the file. In the control 0.5.1 did.
 """
-import os
 import shutil
 
+from harness import releases
 from harness.cluster import Cluster
 from harness.histories import count, start, write
 from harness.trial import CONTROL, GRIDFOLD, Verdict, run, until
@@ -13,7 +13,7 @@ from harness.trial import CONTROL, GRIDFOLD, Verdict, run, until
 def trial() -> Verdict:
     cluster = Cluster("a", "512m", founders=1)
     (a,) = cluster.nodes
-    a.launcher = GRIDFOLD if CONTROL else os.environ["GRIDFOLD_OLD_HOME"] + "/bin/gridfold"
+    a.launcher = GRIDFOLD if CONTROL else releases.launcher("0.5.0")
     cluster.start()
     due = write(a, 5)
     a.stop()

@@ -2,14 +2,13 @@
 
 The copy from before the upgrade is started once elsewhere, to see that it is good. In the control it is not.
 The machine reboots, and keeps its voucher's copy. With --no-reboot it does not reboot, but one start fails first.
-GRIDFOLD_OLD_HOME must name a built 0.5.0.
 """
-import os
 import shutil
 import sys
 import time
 from pathlib import Path
 
+from harness import releases
 from harness.cluster import Cluster
 from harness.histories import count, start, stop_and_copy, trial_copies, write
 from harness.trial import CONTROL, GRIDFOLD, Verdict, require, run, until
@@ -18,7 +17,7 @@ from harness.trial import CONTROL, GRIDFOLD, Verdict, require, run, until
 def trial() -> Verdict:
     cluster = Cluster("a", "512m", founders=1)
     (a,) = cluster.nodes
-    a.launcher = os.environ["GRIDFOLD_OLD_HOME"] + "/bin/gridfold"
+    a.launcher = releases.launcher("0.5.0")
     cluster.start()
     due = write(a, 3)
     untouched = stop_and_copy(a)[a]
