@@ -26,10 +26,10 @@ public final class BatchWriter implements AutoCloseable {
    *
    * @param linger the longest that a reading waits for its batch to fill
    * @param maxInFlight with this many batches unacknowledged, {@link #add} waits
-   * @param onRejected told of each reading that is bad or past the retention, and why, on a sending
-   *     thread; the others are stored. It may add readings. If it throws, as the default does, the
-   *     next flush throws {@link RejectedReadingsException}, and so does the next flush of the
-   *     thread that added the reading
+   * @param onRejected told of each reading that is bad, erased or past the retention, and why, on a
+   *     sending thread; the others are stored. It may add readings. If it throws, as the default
+   *     does, the next flush throws {@link RejectedReadingsException}, and so does the next flush
+   *     of the thread that added the reading
    */
   public record Settings(
       int batchRows, Duration linger, int maxInFlight, BiConsumer<Reading, String> onRejected) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -140,20 +141,38 @@ public final class Gridfold {
   }
 
   /**
-   * Begins to erase the readings that a query's times, box and values choose, for good. Later
-   * writes of them are not stored. After a transient failure, call it again.
+   * Begins to erase, for good, the readings that a query's times, box, values and sensors choose.
+   * Later writes of them are not stored. After a transient failure, call it again.
+   */
+  public ErasureState erase(String id, Query readings) {
+    return prepareErasure(id, readings).get();
+  }
+
+  /**
+   * The same for those of some sensors.
    *
-   * @param sensors theirs, or empty for those of <b>all</b> sensors
+   * @throws IllegalArgumentException if there are none, or the query has chosen others
    */
   public ErasureState erase(String id, Query readings, List<String> sensors) {
     return prepareErasure(id, readings, sensors).get();
   }
 
   /** The same call, to be sent once somebody has confirmed it; see {@link #prepare}. */
-  public Supplier<ErasureState> prepareErasure(String id, Query readings, List<String> sensors) {
-    Supplier<JsonNode> call =
-        prepare("PUT", readings.erasurePath(id), Json.erasure(readings, sensors));
+  public Supplier<ErasureState> prepareErasure(String id, Query readings) {
+    Supplier<JsonNode> call = prepare("PUT", readings.erasurePath(id), Json.erasure(readings));
     return () -> ErasureState.of(call.get());
+  }
+
+  public Supplier<ErasureState> prepareErasure(String id, Query readings, List<String> sensors) {
+    if (sensors.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the list of sensors is empty. To erase all that the query chooses, give no list");
+    }
+    if (!readings.sensors().isEmpty()
+        && !Set.copyOf(readings.sensors()).equals(Set.copyOf(sensors))) {
+      throw new IllegalArgumentException("the query and the list choose different sensors");
+    }
+    return prepareErasure(id, readings.ofSensors(sensors));
   }
 
   public ErasureState erasure(String dataset, String id) {

@@ -72,10 +72,10 @@ final class Json {
         share.path("erased").asLong(0));
   }
 
-  static String erasure(Query readings, List<String> sensors) {
+  static String erasure(Query readings) {
     var members = new TreeMap<String, Object>(readings.parameters());
-    if (!sensors.isEmpty()) {
-      members.put("sensors", sensors);
+    if (!readings.sensors().isEmpty()) {
+      members.put("sensors", readings.sensors());
     }
     return MAPPER.writeValueAsString(members);
   }

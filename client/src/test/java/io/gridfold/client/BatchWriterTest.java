@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,6 +84,36 @@ class BatchWriterTest {
         Set.copyOf(expected),
         report.rejections().stream().map(Rejection::reading).collect(Collectors.toSet()));
     assertEquals(250, stored.size());
+  }
+
+  @Test
+  void exactlyTheErasedReadingsAreReportedAmongAllOtherKinds() {
+    var random = new Random(7);
+    var expected = new HashMap<Reading, String>();
+    var reported = new ConcurrentHashMap<Reading, String>();
+    try (BatchWriter writer =
+        client.writer("speed", lingering(100, 2).withOnRejected(reported::put))) {
+      for (int n = 0; n < 400; n++) {
+        // The last batch has nothing to store.
+        int kind = random.nextInt(n < 300 ? 20 : 3);
+        Reading one =
+            switch (kind) {
+              case 0 -> new Reading("erased-" + n, RECENT.minusMillis(n), 1, 1, 1);
+              case 1 -> new Reading("old-" + n, Instant.ofEpochMilli(n), 1, 1, 1);
+              case 2 -> bad(n);
+              default -> good(n);
+            };
+        if (kind < 3) {
+          expected.put(
+              one,
+              List.of("it matches an erasure", "it is past the dataset's retention", "off the map")
+                  .get(kind));
+        }
+        writer.add(one);
+      }
+    }
+    assertEquals(expected, reported);
+    assertEquals(400 - expected.size(), stored.size());
   }
 
   @Test
@@ -397,21 +429,25 @@ class BatchWriterTest {
     var errors = new ArrayList<String>();
     int line = 0;
     int expired = 0;
+    int erased = 0;
     for (JsonNode row : JsonMapper.shared().readTree(request.body())) {
       line++;
       if (row.get("lat").asDouble() > 90) {
         errors.add("{'line':" + line + ",'message':'off the map'}");
       } else if (row.get("time").asLong() < 1000) {
         expired++;
+      } else if (row.get("sensor").asString().startsWith("erased")) {
+        erased++;
       } else {
         stored.add(row.get("sensor").asString());
       }
     }
     String reply =
-        "{'accepted':%d,'cut':1,'expired':%d,'rejected':%d,'errors':%s}"
+        "{'accepted':%d,'cut':1,'expired':%d,'erased':%d,'rejected':%d,'errors':%s}"
             .formatted(
-                line - expired - errors.size(),
+                line - expired - erased - errors.size(),
                 expired,
+                erased,
                 errors.size(),
                 errors.subList(0, Math.min(100, errors.size())));
     StubNode.reply(200, reply).answer(exchange, request);
