@@ -35,7 +35,8 @@ async function load() {
     })
   );
   area = given.area;
-  const narrowed = given.area !== null || given.datasets !== null;
+  const rated = given.rate !== null && !given.rights.includes("admin");
+  const narrowed = given.area !== null || given.datasets !== null || rated;
   element("tab-cluster").hidden = narrowed;
   if (narrowed) update({ view: "map" });
   element("token-change").hidden = !token();

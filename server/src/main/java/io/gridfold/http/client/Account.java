@@ -8,4 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param limit null if it has no rate
  */
-public record Account(Set<Right> rights, Grant grant, @Nullable RateLimit limit, Usage usage) {}
+public record Account(Set<Right> rights, Grant grant, @Nullable RateLimit limit, Usage usage) {
+  /** An admin's rate only paces it. */
+  public boolean isNarrowed() {
+    return grant.hasScope() || (grant.rate() > 0 && !rights.contains(Right.ADMIN));
+  }
+}

@@ -102,7 +102,7 @@ public record Grant(
     }
   }
 
-  public boolean isNarrowed() {
+  boolean hasScope() {
     return datasets != null || area != null;
   }
 

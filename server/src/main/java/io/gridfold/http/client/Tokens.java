@@ -98,7 +98,7 @@ public final class Tokens {
     require(!OPTION.matcher(token).find(), "a token and a space must come before each option");
     require(options == null || !options.contains(token), "an option must not hold the token");
     Grant grant = options == null ? Grant.UNLIMITED : Grant.parse(List.of(options.split("\\s+")));
-    require(right != Right.ADMIN || !grant.isNarrowed(), "admin takes neither datasets nor area");
+    require(right != Right.ADMIN || !grant.hasScope(), "admin takes neither datasets nor area");
     Set<Right> rights = right == Right.ADMIN ? EnumSet.allOf(Right.class) : EnumSet.of(right);
     Entry entry = entries.computeIfAbsent(hash(token), _ -> new Entry(number, rights, grant));
     require(

@@ -98,7 +98,7 @@ public final class Permit {
   }
 
   public boolean isNarrowed() {
-    return account.grant().isNarrowed();
+    return account.isNarrowed();
   }
 
   public void claim(List<Rows> shares) {
@@ -128,8 +128,8 @@ public final class Permit {
     if (place != null && place.namesSensors() && !account.rights().contains(Right.EXPORT)) {
       throw HttpError.forbidden("choosing sensors needs a token with the right to export");
     }
-    if (grant.isNarrowed() && !asked.takesNarrowed()) {
-      throw HttpError.forbidden("this needs a token that is not narrowed to datasets or an area");
+    if (isNarrowed() && !asked.takesNarrowed()) {
+      throw HttpError.forbidden("this needs a token that is not narrowed by datasets, an area or a rate");
     }
     for (String name : datasets) {
       if (!grant.covers(name)) {

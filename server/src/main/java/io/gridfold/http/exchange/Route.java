@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param right null if anybody may ask
  * @param parameters the query parameters that it knows; null ignores them all, as pages do
  * @param readsBody if not, a request that has a body is refused
- * @param takesNarrowed if not, a token with datasets or an area is refused
+ * @param takesNarrowed if not, a narrowed token is refused
  * @param takesAnyRight whether a token with another right may ask as well
  * @param dataset the one that a request reads or writes; null if there is no such one
  */

@@ -208,7 +208,7 @@ class ScopeTest {
 
   @Test
   void anyOtherRouteRefusesANarrowedToken() {
-    for (String options : List.of("datasets=speed", "area=-180,-90,180,90")) {
+    for (String options : List.of("datasets=speed", "area=-180,-90,180,90", "rate=9999/s")) {
       node.server.use(tokens(options));
       for (Route route : routes) {
         if (route.right() != null && !route.takesNarrowed()) {
@@ -217,7 +217,7 @@ class ScopeTest {
         }
       }
     }
-    node.server.use(tokens("name=city rate=100/s"));
+    node.server.use(tokens("name=city"));
     node.get("/v1/status", as("city")).ok();
   }
 
