@@ -25,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens exports, backups and hand-overs: it gets each a cut, and has replicas hold every tile at
@@ -54,6 +55,9 @@ public final class ExportGateway {
 
   /** By their reads. One stays for a while after it has opened, for the other replicas' replies. */
   private final Map<Long, Opening> openings = new HashMap<>();
+
+  /** The order of a catalog whose round has yet to begin. */
+  private @Nullable Order nextCatalog;
 
   public ExportGateway(Context context, QueryGateway queries) {
     this.context = context;
@@ -99,20 +103,32 @@ public final class ExportGateway {
     take(new Order(TileMap::listing, List.of(Box.ALL), scan, cut, context.nowNanos(), done));
   }
 
-  /** The datasets at a fresh cut, which is an export of no boxes. */
+  /**
+   * The datasets at a fresh cut, which is an export of no boxes. All who ask before its round
+   * begins share it, so a flood of them costs the loop little.
+   */
   public void catalog(CompletableFuture<Service.Catalog> done) {
-    var opened = new CompletableFuture<Export>();
-    context
-        .loop()
-        .after(opened, export -> done.complete(export.catalog()), done::completeExceptionally);
-    take(
-        new Order(
-            TileMap::listing,
-            List.of(),
-            Scan.ALL,
-            OptionalLong.empty(),
-            context.nowNanos(),
-            opened));
+    Order order = nextCatalog;
+    if (order == null || order.done.isDone()) {
+      order =
+          new Order(
+              TileMap::listing,
+              List.of(),
+              Scan.ALL,
+              OptionalLong.empty(),
+              context.nowNanos(),
+              new CompletableFuture<>());
+      nextCatalog = order;
+      take(order);
+    }
+    var _ =
+        order.done.whenComplete((export, failure) -> {
+          if (failure == null) {
+            done.complete(export.catalog());
+          } else {
+            done.completeExceptionally(failure);
+          }
+        });
   }
 
   public void onHeld(NodeId from, ScansHeld held) {
@@ -142,18 +158,21 @@ public final class ExportGateway {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void begin(Order order) {
     context
         .freshness()
-        .fresh(freshCut -> {
-          try {
-            if (!order.done.isDone()) {
-              plan(order, freshCut);
-            }
-          } catch (Refusal refusal) {
-            order.done.completeExceptionally(refusal);
-          }
-        });
+        .fresh(
+            () -> nextCatalog = order == nextCatalog ? null : nextCatalog,
+            freshCut -> {
+              try {
+                if (!order.done.isDone()) {
+                  plan(order, freshCut);
+                }
+              } catch (Refusal refusal) {
+                order.done.completeExceptionally(refusal);
+              }
+            });
   }
 
   private void plan(Order order, long freshCut) {
@@ -233,8 +252,7 @@ public final class ExportGateway {
             order.scan.mayRepeat()
                 ? context.map().origins().stream().map(RestoreNote::text).toList()
                 : List.of(),
-            opening.listing.datasets().stream()
-                .collect(Collectors.toMap(Dataset::name, Dataset::bornAt)),
+            opening.listing.births(),
             opening.listing.erasures());
     var export =
         new TileExport(

@@ -16,12 +16,14 @@ record Listing(
     List<Dataset> datasets,
     List<Service.DatasetInfo> byName,
     Map<String, Integer> ids,
+    Map<String, Long> births,
     Map<String, List<Erasure>> erasures) {
   static Listing of(List<Dataset> datasets, Map<Integer, Erasures> erasures) {
     return new Listing(
         datasets,
         datasets.stream().sorted(Comparator.comparing(Dataset::name)).map(Dataset::info).toList(),
         datasets.stream().collect(Collectors.toUnmodifiableMap(Dataset::name, Dataset::id)),
+        datasets.stream().collect(Collectors.toUnmodifiableMap(Dataset::name, Dataset::bornAt)),
         datasets.stream()
             .filter(dataset -> erasures.containsKey(dataset.id()))
             .collect(
