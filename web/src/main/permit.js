@@ -7,7 +7,7 @@ import { askForToken, token } from "./token.js";
 /**
  * @typedef {[west: number, south: number, east: number, north: number]} Edges
  * @typedef {{name: string | null, datasets: string[] | null, area: Edges | null,
- *   rate: number | null}} Permit
+ *   rate: number | null, rights: string[]}} Permit
  */
 
 /** An operator may change a token's limits while it is in use. */

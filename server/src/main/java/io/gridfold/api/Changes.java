@@ -4,6 +4,7 @@ import io.gridfold.reading.ErasureRule;
 import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls of a {@link Service} that change the cluster. */
@@ -23,6 +24,16 @@ public interface Changes {
    */
   CompletableFuture<Service.Written> write(
       String dataset, Tags tags, String measurements, Rows rows);
+
+  /** One dataset's part of a request, with the arguments of {@link #write}. */
+  record Part(String dataset, Tags tags, String measurements, Rows rows) {}
+
+  /** Stores each part so. They are admitted together, or all refused. */
+  default List<CompletableFuture<Service.Written>> write(List<Part> parts) {
+    return parts.stream()
+        .map(part -> write(part.dataset, part.tags, part.measurements, part.rows))
+        .toList();
+  }
 
   /** The same, for rows that are not of line protocol. */
   default CompletableFuture<Service.Written> write(String dataset, Tags tags, Rows rows) {

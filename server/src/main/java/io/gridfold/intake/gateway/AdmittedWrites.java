@@ -74,18 +74,26 @@ final class AdmittedWrites {
     this.memory = memory;
   }
 
-  /** Admits the write if there is room. One of any size fits while there is no other. */
-  Room admit(Write write, long nowNanos) {
-    Account account =
-        accounts.computeIfAbsent(
-            write.flow(),
-            flow -> new Account(memory.newGatewayShare(), queueNanos(flow), nowNanos));
-    Room room = room(account, nowNanos);
-    if (room == Room.ENOUGH && !account.memory.stageHasRoomFor(write.bytes(), write.flow())) {
-      room = nowNanos - earnedAtNanos < QUEUE_NANOS ? Room.OVERLOADED : Room.STALLED;
+  /** Admits all of a request's writes, or none. Any size fits while there is no other request. */
+  Room admit(List<Write> request, long nowNanos) {
+    long bytes = 0;
+    for (Write write : request) {
+      bytes += write.bytes();
     }
-    if (room == Room.ENOUGH) {
-      earnedAtNanos = admitted.isEmpty() ? nowNanos : earnedAtNanos;
+    for (Write write : request) {
+      Account account = accountOf(write.flow(), nowNanos);
+      Room room = room(account, nowNanos);
+      if (room == Room.ENOUGH && !account.memory.stageHasRoomFor(bytes, write.flow())) {
+        room = nowNanos - earnedAtNanos < QUEUE_NANOS ? Room.OVERLOADED : Room.STALLED;
+      }
+      if (room != Room.ENOUGH) {
+        publish(write.flow(), account, nowNanos);
+        return room;
+      }
+    }
+    earnedAtNanos = admitted.isEmpty() ? nowNanos : earnedAtNanos;
+    for (Write write : request) {
+      Account account = accountOf(write.flow(), nowNanos);
       if (account.memory.isEmpty()) {
         account.earn(0, nowNanos);
       }
@@ -93,9 +101,14 @@ final class AdmittedWrites {
       var one = new Admitted(write, account);
       admitted.add(one);
       var _ = write.done().whenComplete((_, _) -> answered.add(one));
+      publish(write.flow(), account, nowNanos);
     }
-    publish(write.flow(), account, nowNanos);
-    return room;
+    return Room.ENOUGH;
+  }
+
+  private Account accountOf(Flow flow, long nowNanos) {
+    return accounts.computeIfAbsent(
+        flow, _ -> new Account(memory.newGatewayShare(), queueNanos(flow), nowNanos));
   }
 
   /** Takes what a writer has said of a flow. Writers differ, so one word does not clear it. */

@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Keeps a write within what the smallest node takes. It travels as one message, and any node may
@@ -49,8 +49,8 @@ final class WriteLimits {
     context.send(from, new WriteLimit(ask.call(), ownBytes));
   }
 
-  /** Runs the write, or fails its future if it is too large. */
-  void check(Rows rows, CompletableFuture<?> done, Runnable write) {
+  /** Runs the write, or refuses it if it is too large. */
+  void check(Rows rows, Consumer<Refusal> refuse, Runnable write) {
     if (rows.heapBytes() <= SAFE_BYTES) {
       write.run();
       return;
@@ -60,9 +60,9 @@ final class WriteLimits {
       context.map().nodes().stream().filter(NodeInfo::isUp).map(NodeInfo::id).forEach(this::ask);
     }
     if (unanswered > 0) {
-      waiting.add(() -> decide(rows, done, write));
+      waiting.add(() -> decide(rows, refuse, write));
     } else {
-      decide(rows, done, write);
+      decide(rows, refuse, write);
     }
   }
 
@@ -103,7 +103,7 @@ final class WriteLimits {
         : Long.MAX_VALUE;
   }
 
-  private void decide(Rows rows, CompletableFuture<?> done, Runnable write) {
+  private void decide(Rows rows, Consumer<Refusal> refuse, Runnable write) {
     given.keySet().removeIf(this::hasLeft);
     var least =
         context.map().nodes().stream()
@@ -116,7 +116,7 @@ final class WriteLimits {
       write.run();
       return;
     }
-    done.completeExceptionally(
+    refuse.accept(
         new Refusal(
             Refusal.Reason.TOO_LARGE,
             "the memory of the smallest node, "

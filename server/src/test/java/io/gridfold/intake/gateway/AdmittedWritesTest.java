@@ -12,6 +12,7 @@ import io.gridfold.intake.gateway.AdmittedWrites.Room;
 import io.gridfold.reading.RowsBuilder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdmittedWritesTest {
@@ -19,8 +20,8 @@ class AdmittedWritesTest {
   void aLoneWriteFitsWhateverItsSize() {
     var admitted = new AdmittedWrites(new WriteMemory(Tuning.standard(1_024)));
     Write first = write();
-    assertEquals(Room.ENOUGH, admitted.admit(first, 0));
-    assertNotEquals(Room.ENOUGH, admitted.admit(write(), 0));
+    assertEquals(Room.ENOUGH, admitted.admit(List.of(first), 0));
+    assertNotEquals(Room.ENOUGH, admitted.admit(List.of(write()), 0));
     assertEquals(List.of(), admitted.sweep(REQUEST_NANOS - 1));
     assertEquals(List.of(first), admitted.sweep(REQUEST_NANOS));
   }
@@ -30,8 +31,8 @@ class AdmittedWritesTest {
     var admitted = new AdmittedWrites(new WriteMemory(Tuning.standard(1 << 30)));
     Write failed = write();
     Write cancelled = write();
-    assertEquals(Room.ENOUGH, admitted.admit(failed, 0));
-    assertEquals(Room.ENOUGH, admitted.admit(cancelled, 0));
+    assertEquals(Room.ENOUGH, admitted.admit(List.of(failed), 0));
+    assertEquals(Room.ENOUGH, admitted.admit(List.of(cancelled), 0));
     failed.done().completeExceptionally(new IllegalStateException());
     admitted.settle(0);
     assertEquals(List.of(cancelled), admitted.sweep(REQUEST_NANOS));
@@ -44,12 +45,21 @@ class AdmittedWritesTest {
   @Test
   void datasetsShareOneOutsizeWriteAndLeaveRoomForSmallOnes() {
     var admitted = new AdmittedWrites(new WriteMemory(Tuning.standard(8 << 20)));
-    assertEquals(Room.ENOUGH, admitted.admit(write("small", 10), 0));
-    assertEquals(Room.ENOUGH, admitted.admit(write("large", 20_000), 0));
+    assertEquals(Room.ENOUGH, admitted.admit(List.of(write("small", 10)), 0));
+    assertEquals(Room.ENOUGH, admitted.admit(List.of(write("large", 20_000)), 0));
     for (int dataset = 0; dataset < 40; dataset++) {
-      assertEquals(Room.OVERLOADED, admitted.admit(write("large" + dataset, 20_000), 0));
-      assertEquals(Room.ENOUGH, admitted.admit(write("small" + dataset, 10), 0));
+      assertEquals(Room.OVERLOADED, admitted.admit(List.of(write("large" + dataset, 20_000)), 0));
+      assertEquals(Room.ENOUGH, admitted.admit(List.of(write("small" + dataset, 10)), 0));
     }
+  }
+
+  @Test
+  void aRequestsWritesAreAdmittedOrRefusedTogether() {
+    var admitted = new AdmittedWrites(new WriteMemory(Tuning.standard(8 << 20)));
+    List<Write> first = IntStream.range(0, 16).mapToObj(n -> write("a" + n, 10_000)).toList();
+    assertEquals(Room.ENOUGH, admitted.admit(first, 0));
+    assertEquals(Room.OVERLOADED, admitted.admit(List.of(write("b", 10), write("c", 20_000)), 0));
+    assertEquals(first, admitted.sweep(REQUEST_NANOS));
   }
 
   @Test
@@ -57,9 +67,11 @@ class AdmittedWritesTest {
     var admitted = new AdmittedWrites(new WriteMemory(Tuning.standard(128 << 20)));
     Room room = Room.ENOUGH;
     for (int dataset = 0; room == Room.ENOUGH; dataset++) {
-      room = admitted.admit(write(new Flow("old" + dataset, Flow.Urgency.HISTORY), 10_000), 0);
+      room =
+          admitted.admit(
+              List.of(write(new Flow("old" + dataset, Flow.Urgency.HISTORY), 10_000)), 0);
     }
-    assertEquals(Room.ENOUGH, admitted.admit(write("live", 10_000), 0));
+    assertEquals(Room.ENOUGH, admitted.admit(List.of(write("live", 10_000)), 0));
   }
 
   private static Write write() {
