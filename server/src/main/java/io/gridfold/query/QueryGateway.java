@@ -1,13 +1,13 @@
 package io.gridfold.query;
 
 import io.gridfold.admission.Asker;
+import io.gridfold.admission.FairShares;
 import io.gridfold.admission.TileWindows;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.api.Service;
 import io.gridfold.env.Backoff;
 import io.gridfold.env.HeapShare;
-import io.gridfold.env.MemoryQueue;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -49,7 +49,7 @@ public final class QueryGateway {
     final long deadlineNanos;
     final boolean large;
     final long bucketBytes;
-    final MemoryQueue.Claim claim;
+    long chargedBytes;
     @Nullable Scatter scatter;
     TileWindows.@Nullable Window window;
     int restarts;
@@ -60,8 +60,7 @@ public final class QueryGateway {
     /** Whether the try before this one met only replicas that were busy. */
     boolean wasOnlyBusy;
 
-    Admitted(Question question, long deadlineNanos, boolean large, MemoryQueue.Claim claim) {
-      this.claim = claim;
+    Admitted(Question question, long deadlineNanos, boolean large) {
       this.question = question;
       this.large = large;
       this.deadlineNanos = deadlineNanos;
@@ -81,7 +80,8 @@ public final class QueryGateway {
   private final Set<Admitted> reads = new LinkedHashSet<>();
   private final Map<Long, Admitted> byScatter = new HashMap<>();
   private final TileWindows windows = new TileWindows();
-  private final MemoryQueue memory;
+  private final FairShares<Admitted> memory = new FairShares<>();
+  private final long roomBytes;
   private final Pacer sweeper;
   final LongConsumer restartsCounter;
   private volatile @Nullable TileMap map;
@@ -91,8 +91,7 @@ public final class QueryGateway {
     this.context = context;
     this.aggregator = aggregator;
     chooser = new ReplicaChooser(context, tiles, aggregator);
-    long roomBytes = context.tuning().bytesFor(HeapShare.OPEN_QUERIES);
-    memory = new MemoryQueue(roomBytes, roomBytes / 4 * 3);
+    roomBytes = context.tuning().bytesFor(HeapShare.OPEN_QUERIES);
     sweeper =
         new Pacer(
             context.loop(),
@@ -169,10 +168,9 @@ public final class QueryGateway {
 
   /** Takes a read, and goes on with its plan if it has one. */
   void admit(Question question, long deadlineNanos, @Nullable Plan plan, boolean large) {
-    var read = new Admitted(question, deadlineNanos, large, memory.new Claim());
+    var read = new Admitted(question, deadlineNanos, large);
     reads.add(read);
     if (!charge(read, read.bucketBytes)) {
-      forget(read);
       return;
     }
     admittedAtNanos = context.nowNanos();
@@ -190,23 +188,29 @@ public final class QueryGateway {
     return Math.clamp(mostBytes / HEAP_BYTES_A_SHARE, MOST_SHARES / 10, MOST_SHARES);
   }
 
-  /** Sets what a read holds, or refuses it. */
+  /**
+   * Sets what a read holds, and says whether it may go on. The token with most makes room. One
+   * outsize read may pass the limit, while it keeps out its like.
+   */
   private boolean charge(Admitted read, long bytes) {
-    if (reads.size() <= MAX_READS && read.claim.trySet(bytes)) {
-      return true;
-    }
-    onFull(read, read.large);
-    read.question
-        .future()
-        .completeExceptionally(
+    long counted = Math.clamp(bytes, roomBytes / MAX_READS, roomBytes / 4 * 3);
+    if (counted != read.chargedBytes) {
+      read.chargedBytes = counted;
+      for (Admitted out :
+          memory.admit(read, read.question.asker(), counted, roomBytes, _ -> true)) {
+        onFull(out, out.large);
+        refuse(
+            out,
             Refusals.unlessCutOff(
                 context, Reason.OVERLOADED, "this node has too many queries in hand"));
-    return false;
+      }
+    }
+    return reads.contains(read);
   }
 
   private void onFull(Admitted read, boolean large) {
     if (large) {
-      aggregator.largeReads().onReplicaFull();
+      aggregator.largeReads().of(read.question.asker()).onReplicaFull();
     } else {
       read.waitNanos = Long.MAX_VALUE;
       windows.onRefused(read.question.asker(), context.nowNanos());
@@ -295,7 +299,7 @@ public final class QueryGateway {
 
   private void forget(Admitted read) {
     reads.remove(read);
-    read.claim.set(0);
+    memory.remove(read);
     if (read.window != null) {
       read.window.leave(read.waitNanos);
       read.window = null;

@@ -1,5 +1,6 @@
 package io.gridfold.http.client;
 
+import io.gridfold.admission.Sharer;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.InetAddress;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     its token and address
  */
 public record Client(
-    @Nullable Usage token, @Nullable InetAddress address, @Nullable InetAddress forwardedFor) {
+    @Nullable Usage token, @Nullable InetAddress address, @Nullable InetAddress forwardedFor)
+    implements Sharer {
   /** The client of a connection that has made no request yet. */
   public static Client unknown(Channel channel) {
     return new Client(null, new ClientAddress(channel.remoteAddress(), null).host(), null);
@@ -34,8 +36,8 @@ public record Client(
     return token == null ? "" : token.name;
   }
 
-  /** The groups that it is in, from the widest to itself. */
-  List<Client> groups() {
+  @Override
+  public List<Client> groups() {
     return List.of(new Client(token, null, null), new Client(token, address, null), this);
   }
 }

@@ -1,5 +1,6 @@
 package io.gridfold.http.client;
 
+import io.gridfold.admission.FairShares;
 import io.gridfold.http.socket.ClientPipeline;
 import io.gridfold.http.socket.Eviction;
 import io.gridfold.http.socket.HttpLimits;

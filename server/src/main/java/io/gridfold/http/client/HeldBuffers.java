@@ -1,5 +1,6 @@
 package io.gridfold.http.client;
 
+import io.gridfold.admission.FairShares;
 import io.netty.channel.Channel;
 import java.util.List;
 

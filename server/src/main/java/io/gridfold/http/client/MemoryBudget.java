@@ -1,5 +1,6 @@
 package io.gridfold.http.client;
 
+import io.gridfold.admission.FairShares;
 import io.gridfold.env.MemoryQueue;
 import io.gridfold.http.text.HttpError;
 

@@ -1,5 +1,6 @@
 package io.gridfold.http.exchange;
 
+import io.gridfold.admission.Asker;
 import io.gridfold.admission.LargeReads;
 import io.gridfold.api.Service;
 import io.gridfold.http.client.Client;
@@ -235,9 +236,9 @@ final class Exchange {
     shared.longWork.inTurns(client, turn);
   }
 
-  /** Bounds the node's requests that tally rows. */
-  public LargeReads tallying() {
-    return shared.tallying;
+  /** Bounds this token's requests that tally rows. */
+  public LargeReads.Line tallying() {
+    return shared.tallying.of(Asker.of(client.tokenName(), ""));
   }
 
   /** Cancelling would not stop the work, which holds its memory until it ends. */

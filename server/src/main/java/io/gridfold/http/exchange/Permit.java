@@ -129,7 +129,8 @@ public final class Permit {
       throw HttpError.forbidden("choosing sensors needs a token with the right to export");
     }
     if (isNarrowed() && !asked.takesNarrowed()) {
-      throw HttpError.forbidden("this needs a token that is not narrowed by datasets, an area or a rate");
+      throw HttpError.forbidden(
+          "this needs a token that is not narrowed by datasets, an area or a rate");
     }
     for (String name : datasets) {
       if (!grant.covers(name)) {

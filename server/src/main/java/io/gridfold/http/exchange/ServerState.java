@@ -1,5 +1,6 @@
 package io.gridfold.http.exchange;
 
+import io.gridfold.admission.FairWork;
 import io.gridfold.admission.LargeReads;
 import io.gridfold.api.Service;
 import io.gridfold.env.Meters;
@@ -7,7 +8,6 @@ import io.gridfold.http.client.Account;
 import io.gridfold.http.client.Audit;
 import io.gridfold.http.client.Client;
 import io.gridfold.http.client.ConnectionLimit;
-import io.gridfold.http.client.FairWork;
 import io.gridfold.http.client.Grant;
 import io.gridfold.http.client.HeldBuffers;
 import io.gridfold.http.client.MemoryBudget;

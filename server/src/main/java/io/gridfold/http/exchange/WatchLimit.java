@@ -1,6 +1,6 @@
 package io.gridfold.http.exchange;
 
-import io.gridfold.http.client.FairShares;
+import io.gridfold.admission.FairShares;
 import io.gridfold.http.socket.Eviction;
 import io.gridfold.http.text.HttpError;
 import java.util.List;

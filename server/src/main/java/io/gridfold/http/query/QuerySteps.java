@@ -50,7 +50,7 @@ final class QuerySteps<T> {
   private final long arrivedAtNanos;
 
   /** Null unless it reads every row. */
-  private @Nullable LargeReads line;
+  private LargeReads.@Nullable Line line;
 
   /** Divides a part among some cores, in the way that the first count has shown to suit it. */
   private Function<Buckets, List<Buckets>> division = List::of;
@@ -86,7 +86,7 @@ final class QuerySteps<T> {
     boolean isOnePlace = scope.features() == null;
     List<Buckets> around =
         divide(scope.around(timeEdgesMillis), isOnePlace ? QuerySteps::byHours : List::of);
-    LargeReads tallying = exchange.tallying();
+    LargeReads.Line tallying = exchange.tallying();
     if (!tallying.admit()) {
       whole.completeExceptionally(
           HttpError.overloaded(

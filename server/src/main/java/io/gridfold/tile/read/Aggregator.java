@@ -1,6 +1,7 @@
 package io.gridfold.tile.read;
 
 import io.gridfold.admission.Asker;
+import io.gridfold.admission.FairWork;
 import io.gridfold.admission.LargeReads;
 import io.gridfold.admission.QueryGate;
 import io.gridfold.breakdown.TallyMemory;
@@ -34,7 +35,7 @@ import java.util.stream.Stream;
 /**
  * Computes totals off the main loop. A small read waits at the gate. One that is large, or turns
  * out to be, runs on all the threads for large queries, and takes turns with others between its
- * shares. Any thread may call.
+ * shares, token by token. Any thread may call.
  */
 public final class Aggregator {
   /** A large read that has not begun is turned away once it has less time left than this. */
@@ -53,6 +54,7 @@ public final class Aggregator {
   /** Ordinary queries that turn out long count apart, so a flood of huge ones refuses none. */
   private final LargeReads turnedLarge;
 
+  private final FairWork turns;
   private final Pacer sweeper;
   private final RegionRoom regions;
   private final TallyMemory tallies;
@@ -71,6 +73,7 @@ public final class Aggregator {
     gate = new QueryGate(context.loop(), loops, memoryBytes);
     large = new LargeReads(context::nowNanos, cores);
     turnedLarge = new LargeReads(context::nowNanos, cores);
+    turns = new FairWork(context.env().heavy(), Math.max(2, cores));
     sweeper = new Pacer(context.loop(), () -> SWEEP_NANOS, this::sweep);
     regions = new RegionRoom(memoryBytes);
     tallies = new TallyMemory(memoryBytes, cores);
@@ -184,7 +187,7 @@ public final class Aggregator {
     private final Read read;
     private final List<Pinned> shares;
     private final boolean isLarge;
-    private final LargeReads kind;
+    private final LargeReads.Line kind;
     private final long deadlineNanos;
     private final AtomicInteger threads = new AtomicInteger();
     private final AtomicInteger begun = new AtomicInteger();
@@ -202,7 +205,7 @@ public final class Aggregator {
       this.read = read;
       this.shares = shares;
       this.isLarge = isLarge;
-      kind = isLarge && Read.isLarge(read.parts()) ? large : turnedLarge;
+      kind = (isLarge && Read.isLarge(read.parts()) ? large : turnedLarge).of(read.asker());
       this.deadlineNanos = deadlineNanos;
       regionBytes =
           read.large() && !from.equals(context.self()) ? RegionRoom.bytesOf(read.parts()) : 0;
@@ -238,7 +241,7 @@ public final class Aggregator {
     }
 
     private void queueTurn() {
-      context.env().heavy().execute(this::takeTurn);
+      turns.of(read.asker()).execute(this::takeTurn);
     }
 
     @Override

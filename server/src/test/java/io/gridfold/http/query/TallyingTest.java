@@ -168,7 +168,7 @@ class TallyingTest {
   @Test
   void aRequestKeepsOnePlaceUntilItIsAddedUpAndAFloodIsRefusedBeforeAnySearch()
       throws InterruptedException {
-    LargeReads line = exchange("/").tallying();
+    LargeReads.Line line = exchange("/").tallying();
     line.charge(Tuning.SECONDS);
     var admitted = ask("10m");
     assertTrue(line.waitNanos() > 0);

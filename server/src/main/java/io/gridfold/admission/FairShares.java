@@ -1,4 +1,4 @@
-package io.gridfold.http.client;
+package io.gridfold.admission;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,18 +12,18 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who holds how much of something that clients share. It is a tree of the {@link Client#groups}, so
+ * Who holds how much of something that clients share. It is a tree of the {@link Sharer#groups}, so
  * the client that holds most is found in logarithmic time: that of the token with most, and of that
  * token's address with most. Its user guards it against other threads.
  *
  * @param <T> what holds a part, such as a connection
  */
 public final class FairShares<T> {
-  private record Part(Client client, long size) {}
+  private record Part(Sharer client, long size) {}
 
   private final class Group {
     final long number = groupsMade++;
-    final Map<Client, Group> members = new HashMap<>();
+    final Map<Object, Group> members = new HashMap<>();
     final TreeSet<Group> largestFirst = new TreeSet<>(order);
     final SequencedSet<T> holders = new LinkedHashSet<>();
     long size;
@@ -37,7 +37,7 @@ public final class FairShares<T> {
   private final Group all = new Group();
 
   /** Notes a holder's part, as its client's newest. A size of 0 forgets the holder. */
-  void put(T holder, Client client, long size) {
+  public void put(T holder, Sharer client, long size) {
     Part before = size > 0 ? parts.put(holder, new Part(client, size)) : parts.remove(holder);
     // Adding first spares making the client's groups again.
     Group own = size > 0 ? add(client, size) : null;
@@ -55,10 +55,10 @@ public final class FairShares<T> {
     }
   }
 
-  private Group add(Client client, long size) {
+  private Group add(Sharer client, long size) {
     Group parent = all;
     all.size += size;
-    for (Client key : client.groups()) {
+    for (Object key : client.groups()) {
       Group group = parent.members.computeIfAbsent(key, _ -> new Group());
       parent.largestFirst.remove(group);
       group.size += size;
@@ -77,11 +77,11 @@ public final class FairShares<T> {
   }
 
   /** What a client holds: the mean of its token's, its address's and its own. */
-  long heldBy(Client client) {
-    List<Client> keys = client.groups();
+  public long heldBy(Sharer client) {
+    List<?> keys = client.groups();
     Group group = all;
     long sum = 0;
-    for (Client key : keys) {
+    for (Object key : keys) {
       group = group.members.get(key);
       if (group == null) {
         break;
@@ -92,13 +92,13 @@ public final class FairShares<T> {
   }
 
   /** What the client with most holds, or 0 if that is this one. */
-  long mostBesides(Client client) {
+  public long mostBesides(Sharer client) {
     Group largest = largest(client);
     return largest == null ? 0 : largest.size;
   }
 
   /** Forgets the oldest holders of the clients with most until the rest fit, and gives them. */
-  List<T> trimTo(long limit) {
+  public List<T> trimTo(long limit) {
     var evicted = new ArrayList<T>();
     while (all.size > limit && largest(null) instanceof Group group) {
       evicted.add(group.holders.getFirst());
@@ -113,7 +113,7 @@ public final class FairShares<T> {
    * @param preferred those to evict before a client's oldest
    * @return the holders that were forgotten, which include the new one if it is refused
    */
-  public List<T> admit(T holder, Client client, long size, long limit, Predicate<T> preferred) {
+  public List<T> admit(T holder, Sharer client, long size, long limit, Predicate<T> preferred) {
     put(holder, client, size);
     var evicted = new ArrayList<T>();
     while (size > 0 && all.size > limit && parts.size() > 1 && !evicted.contains(holder)) {
@@ -130,7 +130,7 @@ public final class FairShares<T> {
   }
 
   /** The client with most, or null if that is the given one, which wins a tie. */
-  private @Nullable Group largest(@Nullable Client given) {
+  private @Nullable Group largest(@Nullable Sharer given) {
     Group group = all;
     boolean isGiven = given != null;
     for (int depth = 0; !group.largestFirst.isEmpty(); depth++) {

@@ -1,4 +1,4 @@
-package io.gridfold.http.client;
+package io.gridfold.admission;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -10,18 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hands clients' work to a pool, a few tasks at a time, so that the pool's other users never wait
- * behind a crowd. The rest wait here, where the {@link Client#groups} take turns at each level. Any
+ * behind a crowd. The rest wait here, where the {@link Sharer#groups} take turns at each level. Any
  * thread may call.
  */
 public final class FairWork {
   /** A group with tasks that wait: its members, the next first, or a client's own tasks. */
   private static final class Group {
-    final LinkedHashMap<Client, Group> members = new LinkedHashMap<>();
+    final LinkedHashMap<Object, Group> members = new LinkedHashMap<>();
     final ArrayDeque<Runnable> tasks = new ArrayDeque<>(1);
 
-    ArrayDeque<Runnable> tasksOf(List<Client> keys) {
+    ArrayDeque<Runnable> tasksOf(List<?> keys) {
       Group group = this;
-      for (Client key : keys) {
+      for (Object key : keys) {
         group = group.members.computeIfAbsent(key, _ -> new Group());
       }
       return group.tasks;
@@ -53,7 +53,7 @@ public final class FairWork {
     this.places = places;
   }
 
-  public Executor of(Client client) {
+  public Executor of(Sharer client) {
     return task -> {
       synchronized (this) {
         waiting.tasksOf(client.groups()).add(task);
@@ -66,11 +66,11 @@ public final class FairWork {
    * Runs long work, a turn at a time, for as long as it returns true. Other clients come between
    * the turns, but the same client's later work does not, so that the earliest ends in time.
    */
-  public void inTurns(Client client, BooleanSupplier turn) {
+  public void inTurns(Sharer client, BooleanSupplier turn) {
     of(client).execute(() -> takeTurn(client, turn));
   }
 
-  private void takeTurn(Client client, BooleanSupplier turn) {
+  private void takeTurn(Sharer client, BooleanSupplier turn) {
     if (turn.getAsBoolean()) {
       synchronized (this) {
         waiting.tasksOf(client.groups()).addFirst(() -> takeTurn(client, turn));
