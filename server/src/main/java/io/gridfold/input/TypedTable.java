@@ -9,7 +9,6 @@ import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
 import io.gridfold.input.row.RowDraft;
 import io.gridfold.input.text.BadInputException;
-import io.gridfold.input.text.InputLimits;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,8 +21,6 @@ import java.util.stream.IntStream;
  * uses it.
  */
 public final class TypedTable {
-  private static final int DATED = Field.TIME.bit() | Field.DATE.bit();
-
   private final CsvLayout layout;
 
   /** For each column, the mask of the fields that it holds for any dataset. */
@@ -55,7 +52,7 @@ public final class TypedTable {
     fields = IntStream.range(0, columns.size()).map(layout::fieldsOfAny).toArray();
     heldFields = layout.held();
     batches = new Batches(InputFormat.PARQUET, options, batchRows, batchRows, sink);
-    draft = new RowDraft(options, '.', clockMillis, batches);
+    draft = new RowDraft(options.forTypedInput(), '.', clockMillis, batches);
   }
 
   /** Whether each row needs a call of {@link #set} or {@link #fail} for this column. */
@@ -94,18 +91,6 @@ public final class TypedTable {
             own.set(field, chars, 0, text.length());
           }
         });
-    // Data frames make such a time of any number in a wrong unit, and nobody sees it in a table.
-    if ((fields[column] & DATED) != 0 && !options.allowsEarlyTimes && isIn1970(text)) {
-      fail(
-          column,
-          BadInputException.quote(text.toString())
-              + " is in 1970, so its column may have been written in a wrong unit"
-              + InputLimits.ALLOW_EARLY_TIMES);
-    }
-  }
-
-  private static boolean isIn1970(StringBuilder time) {
-    return time.length() > 5 && time.charAt(0) == '1' && time.indexOf("1970-") == 0;
   }
 
   /** Takes a null, which only a tag or a value may be. */

@@ -27,10 +27,6 @@ final class ImportFiles {
   /** Hadoop and all after it pass over these in a folder. */
   private static final Pattern HIDDEN = Pattern.compile("\\..*|_[^=]*");
 
-  /** How writers name the folder of the rows that have no value. */
-  private static final Set<String> NULLS =
-      Set.of("__HIVE_DEFAULT_PARTITION__", "__DEFAULT_PARTITION__", "NULL", "null", "None", "nan");
-
   /**
    * A part has no suffix, or its format's. Any other may be an unfinished or outdated copy, as with
    * {@code .tmp}, {@code .bak} and {@code ~}.
@@ -102,15 +98,13 @@ final class ImportFiles {
     return false;
   }
 
-  /** The columns that a file's folders name, as {@code class=truck} does. A null is empty. */
+  /** The columns that a file's folders name, as {@code class=truck} does. */
   static Map<String, String> partitionOf(Path file) {
     var columns = new HashMap<String, String>();
     for (Path folder : file.toAbsolutePath().resolveSibling("").normalize()) {
       String[] pair = folder.toString().split("=", 2);
       if (pair.length == 2) {
-        String text = unescaped(pair[1]);
-        boolean isNull = NULLS.contains(text);
-        columns.put(unescaped(pair[0]), isNull ? "" : text);
+        columns.put(unescaped(pair[0]), unescaped(pair[1]));
       }
     }
     return columns;

@@ -45,9 +45,10 @@ public final class GzipBody extends WholeGzip {
         : HttpError.badRequest("the body is not whole gzip data: " + failure.getMessage());
   }
 
-  /** For choosing a thread. A body's own word for its size never keeps it on the event loop. */
+  /** A first estimate, which may be far too low. It never keeps a body on the event loop. */
   public static long expectedBytes(byte[] bytes, int length) {
-    return Math.max(ServerState.LOOP_BYTES + 1, declaredBytes(bytes, length));
+    return Math.clamp(
+        declaredBytes(bytes, length), ServerState.LOOP_BYTES + 1, HttpLimits.BODY_BYTES);
   }
 
   /** The size that ends a gzip file, which is that of its last member. */

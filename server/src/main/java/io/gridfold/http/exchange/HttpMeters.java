@@ -13,6 +13,7 @@ public final class HttpMeters {
   public final LongConsumer piecesNanos;
   public final LongConsumer acceptedRows;
   public final LongConsumer skippedRows;
+  public final LongConsumer missingValues;
   public final LongConsumer slowClients;
   private final LongConsumer replies;
   private final LongConsumer wrong;
@@ -31,6 +32,10 @@ public final class HttpMeters {
         meters.timer("gridfold_http_pieces_seconds", "Frames of pieces, from head to reply");
     acceptedRows = meters.counter("gridfold_http_rows_accepted_total", "Rows acknowledged");
     skippedRows = meters.counter("gridfold_http_rows_skipped_total", "Bad rows skipped on request");
+    missingValues =
+        meters.counter(
+            "gridfold_http_values_missing_total",
+            "Values that rows lacked, under missing=skip or zero");
     slowClients =
         meters.counter("gridfold_http_slow_clients_total", "Connections dropped as too slow");
     replies = meters.counter("gridfold_http_replies_total", "Replies of any status");

@@ -25,7 +25,7 @@ final class QueryBody {
 
   private QueryBody() {}
 
-  /** The parser runs on a thread that suits the body's size. */
+  /** The parser runs on a thread that suits the text's true size. */
   static <T> void read(
       Exchange exchange, int limitBytes, Function<byte[], T> parser, Consumer<T> next) {
     HttpHeaders headers = exchange.request.headers();
@@ -42,17 +42,16 @@ final class QueryBody {
             limitBytes,
             (bytes, length) ->
                 exchange.compute(
-                    gzip ? GzipBody.expectedBytes(bytes, length) : length,
-                    () -> {
-                      byte[] text =
-                          gzip
-                              ? unzip(bytes, length, exchange.lease)
-                              : length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+                    gzip ? GzipBody.expectedBytes(bytes, length) : 0,
+                    () ->
+                        gzip
+                            ? unzip(bytes, length, exchange.lease)
+                            : length == bytes.length ? bytes : Arrays.copyOf(bytes, length),
+                    text -> {
                       exchange.lease.resize(
                           bytes.length + (gzip || length < bytes.length ? text.length : 0L));
-                      return parser.apply(text);
-                    },
-                    next)));
+                      exchange.compute(text.length, () -> parser.apply(text), next);
+                    })));
   }
 
   private static byte[] unzip(byte[] bytes, int length, MemoryBudget.Lease lease) {

@@ -42,6 +42,12 @@ public record CsvLayout(
       of(',', CsvLines.split(CsvExport.HEADER, ','), InputOptions.DEFAULTS);
 
   public static CsvLayout of(char separator, List<String> names, InputOptions options) {
+    return of(separator, names, options, true);
+  }
+
+  /** Only the first dataset of a list reads the position. */
+  private static CsvLayout of(
+      char separator, List<String> names, InputOptions options, boolean isFirst) {
     int[] columns = new int[Field.ALL.size()];
     int[] ranks = new int[Field.ALL.size()];
     int named = 0;
@@ -80,10 +86,10 @@ public record CsvLayout(
     }
     int missing = options.missingBeside(found);
     repeated &= ~unused;
-    BitSet noHemispheres = noHemispheres(names, fields, columns);
+    BitSet noHemispheres = isFirst ? noHemispheres(names, fields, columns) : new BitSet();
     var further = new ArrayList<CsvLayout>(0);
     for (InputOptions own : options.further) {
-      CsvLayout layout = of(separator, names, own);
+      CsvLayout layout = of(separator, names, own, false);
       further.add(layout);
       missing |= layout.missing;
       repeated |= layout.repeated;
@@ -117,7 +123,7 @@ public record CsvLayout(
   /** Gives a column's cell to each further dataset that reads it. */
   public void readFurther(int column, FurtherDrafts drafts, FurtherDrafts.Cell cell) {
     for (int at = 0; at < further.size() && column < fields.length; at++) {
-      var _ = drafts.read(at, further.get(at).fields[column], cell);
+      drafts.read(at, further.get(at).fields[column], cell);
     }
   }
 

@@ -9,6 +9,7 @@ import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputKey;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.KeyPath;
+import io.gridfold.input.row.OuterObject;
 import io.gridfold.input.row.PlainRow;
 import io.gridfold.input.row.PlainText;
 import io.gridfold.input.row.RowDraft;
@@ -44,6 +45,11 @@ public final class JsonInput {
   private final Batches batches;
   private final RowDraft draft;
   private final JsonRow row;
+
+  /** These take an outer object's own keys. Without {@code rows=} they are the row's. */
+  private final RowDraft outerDraft;
+
+  private final JsonRow outerKeys;
   private final PlainJson plain;
   private final JsonTokens tokens;
 
@@ -62,6 +68,8 @@ public final class JsonInput {
     this.batches = batches;
     draft = new RowDraft(options, '.', clockMillis, batches);
     row = new JsonRow(options, draft, format == InputFormat.GEOJSON);
+    outerDraft = options.rows == null ? draft : new RowDraft(options, '.', clockMillis, batches);
+    outerKeys = options.rows == null ? row : new JsonRow(options, outerDraft, false);
     var plainRow = new PlainRow(text, options, '.', clockMillis, batches);
     plain = new PlainJson(text, plainRow, options, row.root);
     tokens = new JsonTokens(text);
@@ -197,7 +205,7 @@ public final class JsonInput {
 
   private void readLoneObject(JsonParser parser) {
     String fault = row.read(parser);
-    boolean placeless = (row.seen() & (Field.LAT.bit() | Field.POSITION.bit())) == 0;
+    boolean placeless = (draft.held() & (Field.LAT.bit() | Field.POSITION.bit())) == 0;
     end(
         element++,
         fault != null && placeless
@@ -220,9 +228,9 @@ public final class JsonInput {
 
   /** An object without the array is bad, or a misspelt name would store nothing in silence. */
   private void readOuterObject(JsonParser parser, String rows) throws IOException {
-    var outer = new OuterObject(options, row, fault -> end(element++, fault));
+    var outer = new OuterObject(draft, outerDraft, batches, line -> end(line, row.finish()));
     int arrays = readArraysAt(parser, new KeyPath(rows), row.root, outer);
-    outer.release();
+    outer.end();
     outerObjects++;
     foundRows |= arrays > 0;
     if (arrays > 1) {
@@ -255,7 +263,7 @@ public final class JsonInput {
     }
     int arrays = 0;
     for (int index = 0; !parser.nextToken().isStructEnd(); index++) {
-      String key = OuterObject.nextKey(parser, index);
+      String key = JsonRow.nextKey(parser, index);
       JsonToken value = parser.currentToken();
       if (value == JsonToken.START_ARRAY && path.endsWith(key)) {
         readElements(parser, outer);
@@ -265,7 +273,7 @@ public final class JsonInput {
       } else if (path.leadsInto(key)) {
         arrays += readArraysAt(parser, path.after(key), place.inside(key), outer);
       } else {
-        outer.readValue(parser, place.inside(key));
+        outerKeys.readValue(parser, place.inside(key));
       }
     }
     return arrays;
@@ -304,17 +312,20 @@ public final class JsonInput {
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       if (outer == null) {
         end(element, row.read(parser));
-        element++;
       } else {
-        outer.readRow(parser);
+        outer.add(element, row.readKeys(parser));
       }
+      element++;
       if (shallow
-          && (outer == null || outer.sharesNothing())
           && !byLines
           && parser.currentToken() == JsonToken.END_OBJECT
           && draft.readsPoints()
           && tokens.isAtCursor(parser)) {
-        element += plain.readElements();
+        if (outer == null || outer.sharesNothing()) {
+          element += plain.readElements();
+        } else {
+          plain.readElements(fields -> outer.add(element++, fields));
+        }
       }
     }
   }

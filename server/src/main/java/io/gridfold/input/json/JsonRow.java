@@ -4,11 +4,9 @@ import io.gridfold.input.row.Field;
 import io.gridfold.input.row.Hemispheres;
 import io.gridfold.input.row.InputKey;
 import io.gridfold.input.row.InputOptions;
-import io.gridfold.input.row.KeyChoice;
 import io.gridfold.input.row.RowDraft;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.ReferenceSystem;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -25,7 +23,6 @@ final class JsonRow {
   private final InputOptions options;
   private final RowDraft draft;
   private final boolean feature;
-  private final KeyChoice choice = new KeyChoice();
   private @Nullable String crsFault;
 
   JsonRow(InputOptions options, RowDraft draft, boolean feature) {
@@ -39,11 +36,11 @@ final class JsonRow {
 
   /** Reads the current value, and gives what is wrong with it as a whole. */
   @Nullable String read(JsonParser parser) {
-    return read(parser, List.of());
+    return readKeys(parser) instanceof String fault ? fault : finish();
   }
 
-  /** The same, with values of its outer object for the fields that it has no key for. */
-  @Nullable String read(JsonParser parser, List<OuterObject.Value> shared) {
+  /** Reads the current value's keys, or says why it has none. */
+  @Nullable String readKeys(JsonParser parser) {
     begin();
     boolean array = parser.currentToken() == JsonToken.START_ARRAY;
     if (parser.currentToken() != JsonToken.START_OBJECT && !(array && options.names.arePlaces())) {
@@ -54,69 +51,57 @@ final class JsonRow {
               : "");
     }
     readValue(parser, root);
-    int own = choice.seen();
-    for (OuterObject.Value value : shared) {
-      if ((value.key().match().fields() & own) == 0) {
-        try (JsonParser outer = JsonTokens.parserOf(value.json())) {
-          outer.nextToken();
-          readValue(outer, value.key());
-        }
-      }
-    }
-    return finish();
-  }
-
-  /** The mask of the fields that the latest row had a key for. */
-  int seen() {
-    return choice.seen();
+    return null;
   }
 
   void begin() {
     draft.discard();
-    choice.beginRow();
     crsFault = null;
   }
 
   /** Reads the current value, whose key this is. */
   void readValue(JsonParser parser, InputKey key) {
-    int fields = choice.offer(key);
-    boolean isReadFurther =
-        !key.further().isEmpty()
-            && draft.further.offer(key, (further, field) -> readField(further, field, parser));
+    readValue(parser, key, false);
+  }
+
+  /** An enclosing key can tie a letter to a coordinate, but cannot excuse it. */
+  private void readValue(JsonParser parser, InputKey key, boolean inPosition) {
+    boolean isRead = draft.offer(key, (own, field) -> readField(own, field, parser));
+    JsonToken token = parser.currentToken();
     // GeoJSON's coordinates always have their signs.
-    if (fields == 0
-        && !isReadFurther
-        && !feature
-        && options.checksHemispheres
-        && parser.currentToken() == JsonToken.VALUE_STRING) {
+    if (!isRead && !feature && options.checksHemispheres && token == JsonToken.VALUE_STRING) {
       char[] text = parser.getStringCharacters();
       int from = parser.getStringOffset();
-      int until = from + parser.getStringLength();
-      if (Hemispheres.of(text, from, until) != 0) {
-        // An outer key can tie it to a coordinate, but cannot excuse it.
-        boolean excused =
-            parser.currentName() != null && !Hemispheres.mayBeUnder(parser.currentName());
-        String path = excused ? parser.streamReadContext().pathAsPointer().toString() : null;
-        draft.passUnread(path, text, from, until);
+      int letters = Hemispheres.of(text, from, from + parser.getStringLength());
+      if (letters != 0
+          && (inPosition
+              || !(parser.currentName() instanceof String name)
+              || Hemispheres.mayBeUnder(name))) {
+        draft.passUnread(letters);
       }
-    }
-    for (int won = fields; won != 0; won &= won - 1) {
-      readField(draft, Field.first(won), parser);
     }
     if (key.equals(InputKey.CRS)) {
       checkCrs(parser);
     } else if (key.inner() == null) {
       parser.skipChildren();
-    } else if (parser.currentToken() == JsonToken.START_OBJECT) {
-      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-        parser.nextToken();
-        readValue(parser, key.inside(name));
-      }
-    } else if (parser.currentToken() == JsonToken.START_ARRAY) {
-      for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
-        readValue(parser, key.inside(Integer.toString(index)));
+    } else if (token.isStructStart()) {
+      boolean ties =
+          inPosition
+              || (parser.currentName() instanceof String name && Hemispheres.tiesToPosition(name));
+      for (int index = 0; !parser.nextToken().isStructEnd(); index++) {
+        readValue(parser, key.inside(nextKey(parser, index)), ties);
       }
     }
+  }
+
+  /** Moves from a member's name to its value, and gives that name, or an element's index. */
+  static String nextKey(JsonParser parser, int index) {
+    if (parser.currentToken() != JsonToken.PROPERTY_NAME) {
+      return Integer.toString(index);
+    }
+    String name = parser.currentName();
+    parser.nextToken();
+    return name;
   }
 
   private void checkCrs(JsonParser parser) {
@@ -135,7 +120,7 @@ final class JsonRow {
     if (crsFault != null) {
       return crsFault;
     }
-    int missing = options.missingKeysBeside(choice.seen());
+    int missing = options.missingKeysBeside(draft.held());
     if (feature && (missing & (Field.LAT.bit() | Field.LON.bit())) != 0) {
       return NOT_A_POINT;
     }
@@ -143,7 +128,7 @@ final class JsonRow {
     if (missing != 0) {
       return options.names.missing(Field.first(missing), noun);
     }
-    return draft.further.lackedKey(noun) instanceof String fault ? fault : draft.settle(choice);
+    return draft.further.lackedKey(noun) instanceof String fault ? fault : draft.settle();
   }
 
   private void readField(RowDraft draft, Field field, JsonParser parser) {

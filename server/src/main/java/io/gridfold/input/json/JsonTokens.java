@@ -5,15 +5,11 @@ import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.InputLimits;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
@@ -51,30 +47,6 @@ final class JsonTokens extends InputStream {
 
   static JsonParser parserOf(ByteLines line) {
     return JSON.createParser(ObjectReadContext.empty(), line.buffer(), line.start(), line.length());
-  }
-
-  static JsonParser parserOf(String json) {
-    return JSON.createParser(ObjectReadContext.empty(), json);
-  }
-
-  /** Uses the current value up, and gives its text. Numbers keep their digits. */
-  static String copy(JsonParser parser) {
-    var text = new StringWriter();
-    try (JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), text)) {
-      int depth = 0;
-      for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
-        if (token.isNumeric()) {
-          out.writeNumber(parser.getString());
-        } else {
-          out.copyCurrentEvent(parser);
-        }
-        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-        if (depth == 0) {
-          break;
-        }
-      }
-    }
-    return text.toString();
   }
 
   /** Its source's failures are unchecked, to tell them from Jackson's own for a bad encoding. */

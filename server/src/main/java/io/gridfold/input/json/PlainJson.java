@@ -6,8 +6,10 @@ import io.gridfold.input.row.KeyChoice;
 import io.gridfold.input.row.KnownKeys;
 import io.gridfold.input.row.PlainRow;
 import io.gridfold.input.row.PlainText;
+import io.gridfold.input.row.RowFields;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Reads JSON objects that hold one {@link PlainRow} each. One thread uses it. */
 public final class PlainJson {
@@ -39,6 +41,11 @@ public final class PlainJson {
   /** As {@link #readLines}, from just after one element of an array to just after another. */
   public long readElements() throws IOException {
     return readAll(() -> skip(',') && readRow() && row.end());
+  }
+
+  /** The same for rows that may take more from their outer object. */
+  void readElements(Consumer<RowFields> sink) throws IOException {
+    var _ = readAll(() -> skip(',') && readRow() && row.end(choice.seen(), sink));
   }
 
   private long readAll(BooleanSupplier reader) throws IOException {

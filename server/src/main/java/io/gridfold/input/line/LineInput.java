@@ -4,10 +4,9 @@ import static io.gridfold.input.text.BadInputException.quote;
 
 import io.gridfold.input.row.Batches;
 import io.gridfold.input.row.Field;
-import io.gridfold.input.row.FurtherDrafts;
+import io.gridfold.input.row.Hemispheres;
 import io.gridfold.input.row.InputKey;
 import io.gridfold.input.row.InputOptions;
-import io.gridfold.input.row.KeyChoice;
 import io.gridfold.input.row.PlainRow;
 import io.gridfold.input.row.PlainText;
 import io.gridfold.input.row.RowDraft;
@@ -52,7 +51,6 @@ public final class LineInput {
   private final LongSupplier clockMillis;
   private final Batches batches;
   private final RowDraft draft;
-  private final KeyChoice choice = new KeyChoice();
   private final InputKey tags;
   private final InputKey fields;
 
@@ -76,7 +74,7 @@ public final class LineInput {
         .all()
         .forEach(own -> measurements.add(new TakenMeasurements(own, batches, measurements.size())));
     draft = new RowDraft(options, '.', clockMillis, batches);
-    tags = InputKey.forAll(options, own -> InputKey.tags(own.names));
+    tags = InputKey.forAll(options, InputKey::tags);
     fields = InputKey.forAll(options, own -> InputKey.fields(own.names, own.dataset));
   }
 
@@ -116,7 +114,6 @@ public final class LineInput {
       // InfluxDB's exports begin so.
       return;
     }
-    choice.beginRow();
     fieldsInLine = 0;
     String time = !measurement.isEmpty() && readTags() && readFields() ? tokens.name(false) : null;
     boolean whole =
@@ -195,20 +192,10 @@ public final class LineInput {
         set(key, fields.inside(key), tokens.string());
       } else {
         String bare = tokens.name(true);
-        var _ = read(fields.inside(key), (own, field) -> setBare(own, field, bare));
+        var _ = draft.offer(fields.inside(key), (own, field) -> setBare(own, field, bare));
       }
     } while (tokens.skip(','));
     return tokens.skipSpaces() || tokens.isAtEnd();
-  }
-
-  /** Gives a key's value to each field that it holds, and says whether there is any. */
-  private boolean read(InputKey key, FurtherDrafts.Cell cell) {
-    int won = choice.offer(key);
-    for (int mask = won; mask != 0; mask &= mask - 1) {
-      cell.read(draft, Field.first(mask));
-    }
-    boolean isReadFurther = draft.further.offer(key, cell);
-    return won != 0 || isReadFurther;
   }
 
   private static void setBare(RowDraft draft, Field field, String bare) {
@@ -251,8 +238,9 @@ public final class LineInput {
   }
 
   private void set(String name, InputKey key, String value) {
-    if (!read(key, (own, field) -> set(own, field, value))) {
-      draft.passUnread(name, value.toCharArray(), 0, value.length());
+    if (!draft.offer(key, (own, field) -> set(own, field, value))) {
+      int letters = Hemispheres.of(value.toCharArray(), 0, value.length());
+      draft.passUnread(letters != 0 && Hemispheres.mayBeUnder(name) ? letters : 0);
     }
   }
 
@@ -268,7 +256,7 @@ public final class LineInput {
     if (time.isEmpty()) {
       return "the line has no time. The clock cannot stand in, or a retry would count it twice";
     }
-    int missing = options.missingKeysBeside(choice.seen() | Field.TIME.bit());
+    int missing = options.missingKeysBeside(draft.held() | Field.TIME.bit());
     if (missing != 0) {
       boolean placeless = (missing & (Field.LAT.bit() | Field.LON.bit())) != 0;
       return missing(Field.first(missing)) + (placeless && fieldsInLine == 1 ? ONE_FIELD : "");
@@ -283,7 +271,7 @@ public final class LineInput {
     } catch (BadInputException e) {
       return e.reason();
     }
-    return draft.settle(choice);
+    return draft.settle();
   }
 
   private String missing(Field field) {

@@ -29,6 +29,8 @@ public final class Batches {
   private final String[] quantities;
   private int furtherRows;
   private LongConsumer headerListener = _ -> {};
+  private LongConsumer waitListener = _ -> {};
+  private int waitingRows;
   private long handedOn;
   private long rejected;
   private long passedOver;
@@ -144,6 +146,21 @@ public final class Batches {
   /** Takes a header that is repeated among the rows. */
   void repeatHeader() {
     headerListener.accept(handedOn + rows[0].size() + doubts.waitingRows());
+  }
+
+  /** It is told how much heap the rows take that wait for the end of their outer object. */
+  public void onWaiting(LongConsumer listener) {
+    waitListener = listener;
+  }
+
+  void noteWaiting(int rows, long heapBytes) {
+    waitingRows = rows;
+    waitListener.accept(heapBytes);
+  }
+
+  /** Those that have been read, and cannot be judged before their outer object ends. */
+  public int waitingRows() {
+    return waitingRows;
   }
 
   public void handOnIfFull() {

@@ -238,9 +238,6 @@ public final class ColumnNames {
 
   /** Those of some fields that these names stand for, each with its name's text. */
   Map<Field, String> fieldsAmong(Map<String, String> texts, int fields) {
-    if (texts.isEmpty()) {
-      return Map.of();
-    }
     var found = new EnumMap<Field, String>(Field.class);
     texts.forEach((name, text) -> {
       for (int mask = match(name).fields() & fields; mask != 0; mask &= mask - 1) {

@@ -1,6 +1,5 @@
 package io.gridfold.input.row;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,44 +23,25 @@ public final class FurtherDrafts {
           });
 
   final RowDraft[] drafts;
-  private final KeyChoice[] choices;
-
-  /** For each, the mask of the fields that the row has had a column or key for. */
-  private final int[] held;
 
   FurtherDrafts(List<InputOptions> options, Function<InputOptions, RowDraft> draft) {
     drafts = options.stream().map(draft).toArray(RowDraft[]::new);
-    choices = options.stream().map(_ -> new KeyChoice()).toArray(KeyChoice[]::new);
-    held = new int[drafts.length];
   }
 
   public boolean isEmpty() {
     return drafts.length == 0;
   }
 
-  /** Takes a key's value, and says whether any of them has read it. */
-  public boolean offer(InputKey key, Cell cell) {
-    boolean taken = false;
-    for (int at = 0; at < key.further().size(); at++) {
-      taken |= read(at, choices[at].offer(key.further().get(at)), cell);
-    }
-    return taken;
-  }
-
-  /** Takes a column's cell for one of them, and says whether it has read it. */
-  public boolean read(int at, int fields, Cell cell) {
-    held[at] |= fields & Field.OWN;
-    for (int mask = fields & Field.OWN; mask != 0; mask &= mask - 1) {
-      cell.read(drafts[at], Field.first(mask));
-    }
-    return (fields & Field.OWN) != 0;
+  /** Takes a column's cell for one of them. */
+  public void read(int at, int fields, Cell cell) {
+    drafts[at].read(fields & Field.OWN, cell);
   }
 
   /** Says that the row lacks a key which one of them needs, if so. */
   public @Nullable String lackedKey(String noun) {
-    for (int at = 0; at < drafts.length; at++) {
-      InputOptions options = drafts[at].options;
-      int lacked = options.missingKeysBeside(held[at]) & Field.OWN;
+    for (RowDraft draft : drafts) {
+      InputOptions options = draft.options;
+      int lacked = options.missingKeysBeside(draft.held()) & Field.OWN;
       if (lacked != 0) {
         return options.names.missing(Field.first(lacked), noun);
       }
@@ -71,9 +51,8 @@ public final class FurtherDrafts {
 
   /** See {@link RowDraft#complete}. */
   void complete() {
-    for (int at = 0; at < drafts.length; at++) {
-      drafts[at].failTied(choices[at].tied() & Field.OWN);
-      drafts[at].complete(held[at] | ~Field.OWN);
+    for (RowDraft draft : drafts) {
+      draft.complete(draft.held() | ~Field.OWN);
     }
   }
 
@@ -97,10 +76,8 @@ public final class FurtherDrafts {
   }
 
   void discard() {
-    for (int at = 0; at < drafts.length; at++) {
-      drafts[at].discard();
-      choices[at].beginRow();
+    for (RowDraft draft : drafts) {
+      draft.discard();
     }
-    Arrays.fill(held, 0);
   }
 }

@@ -2,6 +2,7 @@ package io.gridfold.input.row;
 
 import io.gridfold.input.text.BadInputException;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
@@ -27,8 +28,6 @@ public final class Hemispheres {
   private static final Pattern OTHER_MEANING =
       Pattern.compile("(?:(?<![A-Za-z])|(?<=[a-z])(?=[A-Z]))(?i:wind|heading|course|bearing|unit)");
 
-  private static final Pattern OF_POSITION = Pattern.compile("(?i)lat|lon|lng|hemi");
-
   private Hemispheres() {}
 
   /**
@@ -36,7 +35,16 @@ public final class Hemispheres {
    * since a refusal can be settled and a wrong position goes unnoticed.
    */
   public static boolean mayBeUnder(String name) {
-    return !OTHER_MEANING.matcher(name).find() || OF_POSITION.matcher(name).find();
+    return !OTHER_MEANING.matcher(name).find() || tiesToPosition(name);
+  }
+
+  /** Whether a name ties its text to a coordinate, and so too that of all keys inside it. */
+  public static boolean tiesToPosition(String name) {
+    String text = name.toLowerCase(Locale.ROOT);
+    return text.contains("lat")
+        || text.contains("lon")
+        || text.contains("lng")
+        || text.contains("hemi");
   }
 
   static boolean mayStartWith(byte first) {

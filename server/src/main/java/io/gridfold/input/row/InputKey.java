@@ -5,6 +5,7 @@ import io.gridfold.input.row.ColumnNames.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,8 @@ public record InputKey(
     boolean nested,
     @Nullable Function<String, InputKey> inner,
     List<InputKey> further) {
-  /** So many of an object's keys are worked out only once for a list of datasets. */
-  private static final int MOST_KNOWN = 256;
+  /** So many keys, at all depths together, are worked out only once for a list of datasets. */
+  private static final int MOST_KNOWN = 512;
 
   static final InputKey IGNORED = new InputKey(Match.NONE, false, null);
 
@@ -55,10 +56,12 @@ public record InputKey(
   public static InputKey forAll(InputOptions options, Function<InputOptions, InputKey> key) {
     return options.further.isEmpty()
         ? key.apply(options)
-        : joined(key.apply(options), options.further.stream().map(key).toList());
+        : joined(key.apply(options), options.further.stream().map(key).toList(), new ArrayList<>());
   }
 
-  private static InputKey joined(InputKey first, List<InputKey> further) {
+  /** The list has, for each key that is remembered, the map that holds it. */
+  private static InputKey joined(
+      InputKey first, List<InputKey> further, List<Map<String, InputKey>> filled) {
     boolean leadsOn = further.stream().anyMatch(key -> key.inner != null);
     if (first.equals(CRS)
         || (!leadsOn && further.stream().allMatch(key -> (key.match.fields() & Field.OWN) == 0))) {
@@ -67,14 +70,18 @@ public record InputKey(
     var known = new HashMap<String, InputKey>();
     Function<String, InputKey> inner =
         name -> {
-          if (known.size() == MOST_KNOWN) {
-            known.clear();
+          if (known.get(name) instanceof InputKey key) {
+            return key;
           }
-          return known.computeIfAbsent(
-              name,
-              _ ->
-                  joined(
-                      first.inside(name), further.stream().map(key -> key.inside(name)).toList()));
+          if (filled.size() == MOST_KNOWN) {
+            filled.forEach(Map::clear);
+            filled.clear();
+          }
+          List<InputKey> others = further.stream().map(key -> key.inside(name)).toList();
+          InputKey key = joined(first.inside(name), others, filled);
+          known.put(name, key);
+          filled.add(known);
+          return key;
         };
     return new InputKey(first.match, first.nested, leadsOn ? inner : first.inner, further);
   }
@@ -100,9 +107,10 @@ public record InputKey(
   }
 
   /** The tags of a line. */
-  public static InputKey tags(ColumnNames names) {
+  public static InputKey tags(InputOptions options) {
+    ColumnNames names = options.names;
     return holding(key -> {
-      Match match = names.match(key).without(TIME | (names.isGiven(Field.VALUE) ? 0 : VALUE));
+      Match match = names.match(key).without(TIME | (options.namesValue ? 0 : VALUE));
       boolean id = !names.isGiven(Field.SENSOR) && key.equalsIgnoreCase("id");
       return of(id ? match.and(FEATURE_ID.match) : match);
     });

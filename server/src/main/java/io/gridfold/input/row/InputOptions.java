@@ -64,6 +64,10 @@ public final class InputOptions {
   /** That of no column or key. */
   private static final String NO_NAME = "\0";
 
+  /** How the writers of tables name the folder of the rows that have nothing in its column. */
+  private static final List<String> FOLDER_NULLS =
+      List.of("__HIVE_DEFAULT_PARTITION__", "__DEFAULT_PARTITION__", "NULL", "null", "None", "nan");
+
   private static final List<String> ONLY_FOR_CSV = List.of("quotes", "skip", "cells", "separator");
 
   /** The other parameters that a format would have to pass over, so that it refuses them. */
@@ -178,6 +182,12 @@ public final class InputOptions {
   final Map<Field, String> fallbacks;
 
   final int fallbackFields;
+
+  /** The mask of the fields that rows may share with their outer object. */
+  final int sharedFields;
+
+  /** Whether the user has named the value. A list's datasets otherwise take their own names. */
+  final boolean namesValue;
 
   /** Throws {@link BadInputException} for a parameter that is unknown or wrong. */
   public static InputOptions of(Map<String, String> parameters) {
@@ -302,7 +312,7 @@ public final class InputOptions {
     }
   }
 
-  /** These options, for a file below folders such as {@code class=truck}. A null is empty here. */
+  /** These options, for a file below folders such as {@code class=truck}. */
   public InputOptions inFolders(Map<String, String> textByColumn) {
     return new InputOptions(
         parameters, destinations, limitsSkipping, readsPlainRows, stored, textByColumn);
@@ -312,6 +322,15 @@ public final class InputOptions {
   public InputOptions droppingTags() {
     var more = new HashMap<>(parameters);
     more.put("drop_tags", "true");
+    return new InputOptions(more, destinations, limitsSkipping, readsPlainRows, stored, folders);
+  }
+
+  /**
+   * These options, for Parquet, Avro or Protobuf, where a time that looks like text was a number.
+   */
+  public InputOptions forTypedInput() {
+    var more = new HashMap<>(parameters);
+    more.putIfAbsent("early_times", "refuse");
     return new InputOptions(more, destinations, limitsSkipping, readsPlainRows, stored, folders);
   }
 
@@ -371,8 +390,9 @@ public final class InputOptions {
     precision = Precision.of(parameters.get("precision"), allowsEarlyTimes);
     checksNulls = !"none".equals(choice(parameters, "nulls", "check", "none")) && !stored;
     dropsTags = "true".equals(choice(parameters, "drop_tags", "true", "false"));
-    fallbacks =
-        names.fieldsAmong(folders, Field.SENSOR.bit() | Field.PARTS | (dropsTags ? 0 : Field.TAGS));
+    namesValue = given.containsKey("value");
+    fallbacks = names.fieldsAmong(folders, Field.SENSOR.bit() | Field.PARTS | Field.TAGS);
+    fallbacks.replaceAll((field, text) -> isNullInFolder(field, text) ? "" : text);
     fallbackFields = fallbacks.keySet().stream().mapToInt(Field::bit).sum();
     readsPlainRows = plainRows && fallbacks.isEmpty() && !isListed;
     splitsAtBlanks = choice(parameters, "separator", "blank") != null;
@@ -421,6 +441,18 @@ public final class InputOptions {
             | (names.isGiven(Field.NORTH_SOUTH) ? Field.HEMISPHERES : 0)
             | (constant == null ? Field.VALUE.bit() : 0);
     neededKeys = neededFields | (names.neededTags() & ~fallbackFields);
+    int inner = neededFields | (Field.ofTag(0).bit() * ((1 << tags.list().size()) - 1));
+    inner &= ~Field.VALUE.bit() & ~names.withJoined(fallbackFields);
+    for (Field whole : Field.JOINED) {
+      inner |= (inner & whole.bit()) == 0 ? 0 : whole.parts() & names.givenFields();
+    }
+    sharedFields = inner & ~fallbackFields;
+  }
+
+  /** A name that a tag lists is that name, however it looks. */
+  private boolean isNullInFolder(Field field, String text) {
+    return FOLDER_NULLS.contains(text)
+        && (field.tag() < 0 || !tags().list().get(field.tag()).names().contains(text));
   }
 
   public Tags tags() {

@@ -26,8 +26,11 @@ final class NumberReader {
   private final char statedMark;
   private final Doubts doubts;
   private char positionMark;
-  private char doubtfulMark;
-  private boolean latFitsAsLon;
+
+  /** The mark in the latest value that may group thousands, or {@link #NO_MARK}. */
+  char doubtfulMark;
+
+  boolean latFitsAsLon;
 
   /**
    * Starts an input.
@@ -97,10 +100,6 @@ final class NumberReader {
     return latFitsAsLon && Math.abs(lonE7) <= MAX_LAT_E7;
   }
 
-  void forgetRow() {
-    latFitsAsLon = false;
-  }
-
   /**
    * Reads a value, which may leave a {@link #doubtfulMark}.
    *
@@ -126,11 +125,6 @@ final class NumberReader {
           "value " + quote(text, from, until) + " is too large; its magnitude must be below 1e12");
     }
     return e6;
-  }
-
-  /** The mark in the latest value that may group thousands, or {@link #NO_MARK}. */
-  char doubtfulMark() {
-    return doubtfulMark;
   }
 
   /** Whether a valid number is one to three digits, not led by 0, then a mark and three digits. */

@@ -11,6 +11,7 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tag;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -259,18 +260,8 @@ public final class PlainRow {
    * Adds the row whose needed fields have all been read, unless one is out of range or in doubt.
    */
   public boolean end() {
-    if (Math.abs(latE7) > NumberReader.MAX_LAT_E7
-        || Math.abs(lonE7) > NumberReader.MAX_LON_E7
-        || Math.abs(valueE6) >= Decimals.LIMIT
-        || Hemispheres.mayMove(unreadHemispheres, latE7, lonE7)) {
+    if (!settle()) {
       return false;
-    }
-    Doubts doubts = batches.doubts;
-    if (doubts.holdsRows() || (mayGroup && !showsMark && doubts.shownMark() != mark)) {
-      return false;
-    }
-    if (showsMark) {
-      doubts.showMark(mark);
     }
     batches
         .rows()
@@ -286,6 +277,37 @@ public final class PlainRow {
       batches.rows().tagLast(options.tags().code(choices));
     }
     batches.handOnIfFull();
+    return true;
+  }
+
+  /** As {@link #end()}, for a row that goes elsewhere first, with the mask of its fields. */
+  public boolean end(int held, Consumer<RowFields> sink) {
+    if (!settle()) {
+      return false;
+    }
+    int from = Math.max(0, sensorAt);
+    byte[] sensor =
+        Arrays.copyOfRange(sensorAt < 0 ? unescaped : text.bytes, from, from + sensorLength);
+    int tags = options.tags().code(choices);
+    sink.accept(
+        RowFields.ofPlain(held, sensor, timeMillis, (int) latE7, (int) lonE7, valueE6, tags));
+    return true;
+  }
+
+  private boolean settle() {
+    if (Math.abs(latE7) > NumberReader.MAX_LAT_E7
+        || Math.abs(lonE7) > NumberReader.MAX_LON_E7
+        || Math.abs(valueE6) >= Decimals.LIMIT
+        || Hemispheres.mayMove(unreadHemispheres, latE7, lonE7)) {
+      return false;
+    }
+    Doubts doubts = batches.doubts;
+    if (doubts.holdsRows() || (mayGroup && !showsMark && doubts.shownMark() != mark)) {
+      return false;
+    }
+    if (showsMark) {
+      doubts.showMark(mark);
+    }
     return true;
   }
 

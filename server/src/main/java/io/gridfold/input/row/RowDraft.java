@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * reuse their buffers, and faults wait for the row's end. One thread uses it.
  */
 public final class RowDraft {
+  private static final char[] NAN = "NaN".toCharArray();
+
   public final InputOptions options;
   public final FurtherDrafts further;
   private final NumberReader numbers;
@@ -31,6 +33,11 @@ public final class RowDraft {
   private final int[] choices = new int[Tags.MOST];
   private final boolean hasConstant;
   private final @Nullable String[] parts = new String[Field.ALL.size()];
+  private final KeyChoice choice = new KeyChoice();
+
+  /** The mask of the fields that the row has had a key for. */
+  private int held;
+
   private int faultyFields;
   private int sensorLength;
   private long timeMillis;
@@ -63,6 +70,127 @@ public final class RowDraft {
             ? FurtherDrafts.NONE
             : new FurtherDrafts(
                 options.further, own -> new RowDraft(own, likelyMark, clockMillis, batches));
+  }
+
+  /**
+   * Gives a key's value to each field of each dataset that it holds, and says whether there is any.
+   * A field that two keys could hold equally well is bad, unless a better key follows.
+   */
+  public boolean offer(InputKey key, FurtherDrafts.Cell cell) {
+    boolean taken = offer(key, -1, cell);
+    for (int at = 0; at < key.further().size(); at++) {
+      taken |= further.drafts[at].offer(key.further().get(at), Field.OWN, cell);
+    }
+    return taken;
+  }
+
+  private boolean offer(InputKey key, int wanted, FurtherDrafts.Cell cell) {
+    int tiedBefore = choice.tied();
+    int won = choice.offer(key) & wanted;
+    for (int tied = choice.tied() & ~tiedBefore & wanted; tied != 0; tied &= tied - 1) {
+      fail(Field.first(tied), options.names.repeated(Field.first(tied), "key"));
+    }
+    read(won, cell);
+    return won != 0;
+  }
+
+  void read(int fields, FurtherDrafts.Cell cell) {
+    held |= fields;
+    for (int mask = fields; mask != 0; mask &= mask - 1) {
+      cell.read(this, Field.first(mask));
+    }
+  }
+
+  /** The mask of the fields that the row has had a key for. */
+  public int held() {
+    return held;
+  }
+
+  /** The draft of the dataset at some place of the list. */
+  RowDraft ofShare(int share) {
+    return share == 0 ? this : further.drafts[share - 1];
+  }
+
+  /** What it holds for all its datasets. */
+  RowFields save() {
+    RowFields next = null;
+    for (int share = further.drafts.length; share > 0; share--) {
+      next = ofShare(share).save(next);
+    }
+    return save(next);
+  }
+
+  private RowFields save(@Nullable RowFields next) {
+    @Nullable String[] texts = null;
+    for (int mask = faultyFields | (held & Field.PARTS); mask != 0; mask &= mask - 1) {
+      Field field = Field.first(mask);
+      texts = texts == null ? new String[parts.length] : texts;
+      texts[field.index()] = ((faultyFields & field.bit()) != 0 ? faults : parts)[field.index()];
+    }
+    return new RowFields(
+        held,
+        faultyFields,
+        Arrays.copyOf(sensor, (held & Field.SENSOR.bit()) == 0 ? 0 : sensorLength),
+        sensorMayBeRounded,
+        timeMillis,
+        latE7,
+        lonE7,
+        numbers.latFitsAsLon,
+        (byte) latSign,
+        (byte) lonSign,
+        (byte) unreadHemispheres,
+        hasValue,
+        valueE6,
+        numbers.doubtfulMark,
+        options.tags().code(choices),
+        texts,
+        next);
+  }
+
+  /** Goes on with a row that was saved. */
+  void load(RowFields saved) {
+    discard();
+    unreadHemispheres = saved.unreadHemispheres();
+    int share = 0;
+    for (RowFields own = saved; own != null; own = own.next()) {
+      ofShare(share++).take(own, own.held());
+    }
+  }
+
+  /** Sets some fields as another draft has them. */
+  void take(RowFields other, int fields) {
+    held |= fields;
+    faultyFields |= other.faulty() & fields;
+    @Nullable String[] texts = other.texts();
+    for (int mask = fields; mask != 0; mask &= mask - 1) {
+      Field field = Field.first(mask);
+      switch (field) {
+        case SENSOR -> {
+          sensorLength = other.sensor().length;
+          System.arraycopy(other.sensor(), 0, sensor, 0, sensorLength);
+          sensorMayBeRounded = other.sensorMayBeRounded();
+        }
+        case TIME -> timeMillis = other.timeMillis();
+        case LAT, LON, POSITION -> {
+          latE7 = field == Field.LON ? latE7 : other.latE7();
+          lonE7 = field == Field.LAT ? lonE7 : other.lonE7();
+          numbers.latFitsAsLon |= field != Field.LON && other.latFitsAsLon();
+        }
+        case VALUE -> {
+          hasValue = other.hasValue();
+          valueE6 = other.valueE6();
+          numbers.doubtfulMark = other.doubtfulMark();
+        }
+        case NORTH_SOUTH -> latSign = other.latSign();
+        case EAST_WEST -> lonSign = other.lonSign();
+        case FIRST_TAG, SECOND_TAG, THIRD_TAG, FOURTH_TAG ->
+            choices[field.tag()] = options.tags().choice(other.tags(), field.tag());
+        default -> {}
+      }
+      if (texts != null) {
+        ((faultyFields & field.bit()) != 0 ? faults : parts)[field.index()] = texts[field.index()];
+      }
+    }
   }
 
   /** Sets a field, in place of whatever it held. All but a sensor may have blanks around it. */
@@ -107,12 +235,20 @@ public final class RowDraft {
             SIXTH_OF_TIME,
             FIRST_OF_SENSOR,
             SECOND_OF_SENSOR ->
-            parts[field.index()] = new String(text, from, until - from);
+            setPart(field, text, from, until);
       }
       faultyFields &= ~field.bit();
     } catch (BadInputException e) {
       fail(field, e.reason());
     }
+  }
+
+  private void setPart(Field field, char[] text, int from, int until) {
+    if (until - from > InputLimits.MAX_PART_CHARS) {
+      throw new BadInputException(
+          "a part of the " + field.key + " has over " + InputLimits.MAX_PART_CHARS + " characters");
+    }
+    parts[field.index()] = new String(text, from, until - from);
   }
 
   private void setSensor(char[] text, int from, int until) {
@@ -127,16 +263,21 @@ public final class RowDraft {
 
   /** Takes text of the row that holds no field. */
   public void passUnread(char[] text, int from, int until) {
-    if (options.checksHemispheres) {
-      unreadHemispheres |= Hemispheres.of(text, from, until);
-    }
+    passUnread(Hemispheres.of(text, from, until));
   }
 
-  /** The same, for text that has a key, unless it is in an array. */
-  public void passUnread(@Nullable String key, char[] text, int from, int until) {
-    if (Hemispheres.of(text, from, until) != 0 && (key == null || Hemispheres.mayBeUnder(key))) {
-      passUnread(text, from, until);
-    }
+  /** The same for the {@link Hemispheres} that such text names. */
+  public void passUnread(int hemispheres) {
+    unreadHemispheres |= options.checksHemispheres ? hemispheres : 0;
+  }
+
+  int unreadHemispheres() {
+    return unreadHemispheres;
+  }
+
+  /** Whether the row has a position of its own, with no minus. */
+  boolean isUnsigned() {
+    return (held & (Field.LAT.bit() | Field.POSITION.bit())) != 0 && latE7 >= 0 && lonE7 >= 0;
   }
 
   private void setTime(char[] text, int from, int until) {
@@ -144,11 +285,13 @@ public final class RowDraft {
   }
 
   private void setValue(char[] text, int from, int until, boolean bare) {
+    // Other forms have a null of their own, but a column of floats often has only NaN.
     hasValue =
         options.missing == Missing.FAIL
-            || batches.format != InputFormat.CSV
             || !options.checksNulls
-            || !NullMarks.is(text, from, until);
+            || !(batches.format == InputFormat.CSV
+                ? NullMarks.is(text, from, until)
+                : bare && Arrays.equals(NAN, 0, NAN.length, text, from, until));
     if (hasValue && !hasConstant) {
       valueE6 = numbers.value(text, from, until, bare);
     }
@@ -234,16 +377,16 @@ public final class RowDraft {
       char[] text = Objects.requireNonNull(options.fallbacks.get(Field.first(mask))).toCharArray();
       set(Field.first(mask), text, 0, text.length);
     }
-    int held = own | options.fallbackFields;
-    if ((held & Field.PARTS) == 0) {
+    int all = own | options.fallbackFields;
+    if ((all & Field.PARTS) == 0) {
       return;
     }
     for (Field whole : Field.JOINED) {
-      if ((held & whole.bit()) != 0) {
+      if ((all & whole.bit()) != 0) {
         faultyFields &= ~whole.parts();
-      } else if ((held & whole.parts()) != 0 && (faultyFields & whole.parts()) == 0) {
+      } else if ((all & whole.parts()) != 0 && (faultyFields & whole.parts()) == 0) {
         var texts = new ArrayList<String>();
-        for (int mask = held & whole.parts(); mask != 0; mask &= mask - 1) {
+        for (int mask = all & whole.parts(); mask != 0; mask &= mask - 1) {
           texts.add(Objects.requireNonNull(parts[Field.first(mask).index()]));
         }
         if (whole == Field.TIME) {
@@ -276,18 +419,9 @@ public final class RowDraft {
    * Settles a row whose keys have all passed, and hold every needed field. Gives what is wrong with
    * it as a whole.
    */
-  public @Nullable String settle(KeyChoice choice) {
-
-    failTied(choice.tied());
-    complete(choice.seen());
-    boolean twoValues = hasConstant && (choice.seen() & Field.VALUE.bit()) != 0;
-    return twoValues ? InputOptions.CONSTANT_AND_VALUE : null;
-  }
-
-  void failTied(int fields) {
-    for (int tied = fields; tied != 0; tied &= tied - 1) {
-      fail(Field.first(tied), options.names.repeated(Field.first(tied), "key"));
-    }
+  public @Nullable String settle() {
+    complete(held);
+    return hasConstant && (held & Field.VALUE.bit()) != 0 ? InputOptions.CONSTANT_AND_VALUE : null;
   }
 
   /** Whether no position has shown a decimal comma since the last that showed a point. */
@@ -382,7 +516,7 @@ public final class RowDraft {
     var codes = new int[valuesE6.length];
     RowDraft doubted = this;
     for (int share = 0; share < valuesE6.length; share++) {
-      RowDraft draft = share == 0 ? this : further.drafts[share - 1];
+      RowDraft draft = ofShare(share);
       valuesE6[share] = draft.valueOrMissing();
       codes[share] = share == 0 ? tags : draft.options.tags().code(draft.choices);
       if (doubted.doubtfulMark() == NumberReader.NO_MARK) {
@@ -411,8 +545,7 @@ public final class RowDraft {
 
   /** Whether a good row gives the dataset at some place of the list a reading. */
   public boolean feeds(int share) {
-    return options.missing != Missing.SKIP
-        || (share == 0 ? this : further.drafts[share - 1]).hasValue;
+    return options.missing != Missing.SKIP || ofShare(share).hasValue;
   }
 
   private long valueOrMissing() {
@@ -420,7 +553,7 @@ public final class RowDraft {
   }
 
   private char doubtfulMark() {
-    return hasValue ? numbers.doubtfulMark() : NumberReader.NO_MARK;
+    return hasValue ? numbers.doubtfulMark : NumberReader.NO_MARK;
   }
 
   /** Ends a row that is bad as a whole. */
@@ -437,10 +570,12 @@ public final class RowDraft {
 
   /** Ends a row that is no reading, and no fault either. */
   public void discard() {
+    choice.beginRow();
+    held = 0;
     faultyFields = 0;
     unreadHemispheres = 0;
     Arrays.fill(choices, Tag.NULL);
-    numbers.forgetRow();
+    numbers.latFitsAsLon = false;
     hasValue = false;
     further.discard();
   }

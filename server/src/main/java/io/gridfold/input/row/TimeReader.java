@@ -52,9 +52,14 @@ public final class TimeReader {
 
   private final boolean allowsEarly;
 
+  /** Any number in a wrong unit gives a time in 1970, and a typed one is spelt as text. */
+  private final long earliestMillis;
+
   TimeReader(Map<String, String> parameters, boolean trustsExponents, boolean allowsEarly) {
     this.trustsExponents = trustsExponents;
     this.allowsEarly = allowsEarly;
+    earliestMillis =
+        parameters.containsKey("early_times") && !allowsEarly ? 365 * Times.DAY_MILLIS : 0;
     String unit = parameters.get("time_unit");
     String tz = parameters.get("tz");
     String pattern = parameters.get("time_format");
@@ -126,7 +131,7 @@ public final class TimeReader {
     if (millis == Times.NOT_A_TIME) {
       millis = numeric(text, from, until, nowMillis);
     }
-    if (millis < 0 || millis - nowMillis > Times.DAY_MILLIS) {
+    if (millis < earliestMillis || millis - nowMillis > Times.DAY_MILLIS) {
       String shown = new String(text, from, until - from);
       throw new BadInputException("time " + quote(shown) + rangeFault(millis, shown));
     }
@@ -150,6 +155,10 @@ public final class TimeReader {
     }
     if (millis < 0) {
       return " is before 1970";
+    }
+    if (millis < earliestMillis) {
+      return " is in 1970, so its column may have been written in a wrong unit"
+          + InputLimits.ALLOW_EARLY_TIMES;
     }
     return " is over 24 hours ahead of the clock, in the future"
         + (pattern == null

@@ -11,8 +11,11 @@ public final class InputLimits {
    */
   public static final int MAX_COLUMNS = 16_384;
 
-  /** The most text of an array that waits for the rest of its outer object. */
-  public static final int MAX_WAITING_CHARS = 32 << 20;
+  /** The most heap of the rows that wait for the rest of their outer object: about a million. */
+  public static final int MAX_WAITING_BYTES = 128 << 20;
+
+  /** The longest of the cells that a time or a sensor is joined from. Many rows may share one. */
+  public static final int MAX_PART_CHARS = 128;
 
   public static final int MAX_JSON_DEPTH = 64;
 

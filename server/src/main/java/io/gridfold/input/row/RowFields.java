@@ -1,0 +1,65 @@
+package io.gridfold.input.row;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link RowDraft} has converted so far. Its size does not depend on the text that it came
+ * from. Immutable.
+ *
+ * @param held the mask of the fields that have had a key
+ * @param faulty the mask of those that are bad
+ * @param texts for each field its fault, or else its text if it is a part. Null if there are none
+ * @param next the same for the next dataset of a list
+ */
+@SuppressWarnings("ArrayRecordComponent") // never compared or changed
+public record RowFields(
+    int held,
+    int faulty,
+    byte[] sensor,
+    boolean sensorMayBeRounded,
+    long timeMillis,
+    int latE7,
+    int lonE7,
+    boolean latFitsAsLon,
+    byte latSign,
+    byte lonSign,
+    byte unreadHemispheres,
+    boolean hasValue,
+    long valueE6,
+    char doubtfulMark,
+    int tags,
+    @Nullable String @Nullable [] texts,
+    @Nullable RowFields next) {
+
+  /** Those of a good row for one dataset, which has no doubts. */
+  static RowFields ofPlain(
+      int held, byte[] sensor, long timeMillis, int latE7, int lonE7, long valueE6, int tags) {
+    byte none = 0;
+    return new RowFields(
+        held,
+        0,
+        sensor,
+        false,
+        timeMillis,
+        latE7,
+        lonE7,
+        false,
+        none,
+        none,
+        none,
+        true,
+        valueE6,
+        NumberReader.NO_MARK,
+        tags,
+        null,
+        null);
+  }
+
+  long heapBytes() {
+    long bytes = 96 + sensor.length + (next == null ? 0 : next.heapBytes());
+    for (int at = 0; texts != null && at < texts.length; at++) {
+      bytes += texts[at] instanceof String text ? 48 + 2L * text.length() : 5;
+    }
+    return bytes;
+  }
+}
