@@ -47,7 +47,7 @@ class BodyParserTest {
       }
     }
     byte[] bytes = body.toByteArray();
-    long size = rows(40_000).length() + 1;
+    long size = rows(40_000).length() + 1L;
     BodyParser parser = parser(InputFormat.CSV, true, 64 << 20);
     var truer = new BodyParser.Estimate(size, size);
     assertEquals(
