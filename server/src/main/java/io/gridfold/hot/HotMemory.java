@@ -260,9 +260,7 @@ public final class HotMemory {
     return mostHeapBytes / 8 * 5 - frontBytes;
   }
 
-  /**
-   * A slab ends at so many codes. Joining it, or rewriting it, takes eight bytes of heap for each.
-   */
+  /** A slab ends at so many codes, since joining it takes heap for each. */
   int mostCodes() {
     return (int) Math.min(mostHeapBytes / 64, 1 << 23);
   }

@@ -43,6 +43,9 @@ public record StoreSettings(
   /** What a row takes while it is merged. */
   private static final int BUILD_BYTES_A_ROW = 80;
 
+  /** So many sensors of a join or a digest take as much. */
+  static final int SENSORS_A_ROW = 8;
+
   private static final int CACHES_IN_MEMORY = 8;
 
   public StoreSettings {
@@ -63,6 +66,11 @@ public record StoreSettings(
             Math.clamp(hotBytes / HOT_BYTES_A_BIN_ROW, 1 << 10, HotShape.MOST_BIN_ROWS));
     return new StoreSettings(
         1024, tailRows, binRows, 1 << 20, segmentRows, 3_600_000, cacheBytes, hotBytes);
+  }
+
+  /** The most sensors of one file that a join or a digest holds. A larger node's may have more. */
+  long mostCodes() {
+    return Math.max(1 << 20, (long) SENSORS_A_ROW * buildRows(cacheBytes));
   }
 
   long bytesFor(HeapShare share) {

@@ -37,9 +37,6 @@ final class TakenHour {
 
   private static final Logger LOG = LoggerFactory.getLogger(TakenHour.class);
 
-  /** What a sensor takes of a digest's memory, against a row of a merge. */
-  private static final int SENSORS_A_ROW = 8;
-
   /** The segments, and those of the late rows. They are aside. */
   final List<Segment> segments = new ArrayList<>();
 
@@ -133,12 +130,10 @@ final class TakenHour {
   boolean step(Job job) {
     long late = own.rows() - theirs.rows();
     if (unchecked.peek() instanceof Manifest.Entry file) {
-      int sensors = folder.outlined(file).sensorCount();
-      return node.withRoomFor(sensors / SENSORS_A_ROW, job, () -> check(unchecked.remove()));
+      return withRoomFor(folder.outlined(file).sensorCount(), job, () -> check(unchecked.remove()));
     }
     if (undigested.peek() instanceof RunSource.Stored source) {
-      return node.withRoomFor(
-          source.sensorCount() / SENSORS_A_ROW, job, () -> digest(undigested.remove()));
+      return withRoomFor(source.sensorCount(), job, () -> digest(undigested.remove()));
     }
     if (late > 0 && late <= mostLateRows(node) && !unsearched.isEmpty()) {
       return node.withRoomFor(2 * late, job, () -> keepLateRows(unsearched.remove(), late));
@@ -149,6 +144,14 @@ final class TakenHour {
       refuse("its " + theirs.rows() + " rows are not this one's " + own.rows());
     }
     return true;
+  }
+
+  private boolean withRoomFor(int sensors, Job job, Runnable digest) {
+    if (sensors > node.settings.mostCodes()) {
+      refuse("a file has more sensors than this node's memory takes at once");
+      return true;
+    }
+    return node.withRoomFor(sensors / StoreSettings.SENSORS_A_ROW, job, digest);
   }
 
   private void refuse(String why) {
