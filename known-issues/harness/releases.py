@@ -27,5 +27,5 @@ def launcher(version: str) -> str:
             there = shlex.quote(str(home))
             shell(f"git -C {shlex.quote(str(HOME))} archive {commit} | tar -x -C {there}")
             shell(f"cd {there} && JAVA_HOME=$(bin/gridfold --java-home) mvn -B -q -pl cli -am -Dmaven.test.skip=true "
-                  "-Dspotless.check.skip=true -Dlint.source=-proc:none package && touch built")
+                  "-Dspotless.check.skip=true -Dlint.source=-proc:none package >build.log 2>&1 && touch built")
     return str(home / "bin/gridfold")
