@@ -1,0 +1,31 @@
+# Large reads by token
+
+## The problem
+
+The manual promises that no client can keep the others out. Small queries, connections and bodies were shared by token, but [large queries were not](bugs/large-queries-know-no-tokens.md). Four things could each refuse a modest customer: the count of large reads in hand, the line for tallies, the pool's queue and the gateway's memory.
+
+## The options
+
+| for | option | outcome |
+| --- | --- | --- |
+| the counts | one line, and refuse the token with most reads | A count says nothing of cost: one token's pieces take 1 ms, and another's circles 200. One mean for both misjudges each |
+| | **a line for each token, on its share of the cores** | Chosen. It is the gate's rule. With one token it is exactly the old one, so no figure of a cluster without tokens moves |
+| the pool | `Rota`, the gate's round robin by time | It needs the gate's lock and loops |
+| | **`FairWork`, which bodies use** | Chosen. It goes by turns and not by time. A turn is 2 ms or one share, so a token with dear shares still gets more, but another waits for one of them at most |
+| the memory | each token leaves a seventh of what it holds, as for bodies | A lone token loses an eighth of the room, and a larger query of the modest token never fits |
+| | **`FairShares`, which connections use: the token with most makes room** | Chosen. A lone token is refused as before. The limit of 4,096 reads became a least size, so it is fair too |
+
+Only the chosen ones were built. `FairShares` and `FairWork` moved from `http` to `admission`, and take any `Sharer`.
+
+## Figures
+
+One node of 1g on three busy cores, with 60 clients of one token and one of another. Single runs.
+
+| the flood | the modest token's queries, on 0.6.0 | now |
+| --- | --- | --- |
+| grids | 28% refused | none, with a median of 7 ms |
+| 100 circles at a time | all refused | none, with a median of 28 ms |
+
+## What is left
+
+Exports share the pool, and their messages name no token. `RegionRoom` and `TallyMemory` know none either. A token can hold only as much of those two as its admitted reads take, which was not tried.
