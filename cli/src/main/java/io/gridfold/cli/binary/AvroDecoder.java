@@ -1,22 +1,14 @@
 package io.gridfold.cli.binary;
 
 import static io.gridfold.input.text.BadInputException.printable;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridfold.input.text.BadInputException;
-import io.gridfold.input.text.Times;
 import java.io.EOFException;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.time.LocalDate;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
-import org.apache.avro.LogicalType;
-import org.apache.avro.LogicalTypes;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
@@ -32,16 +24,18 @@ final class AvroDecoder {
   /** Nulls and empty records take no bytes, so a short record may hold this many more values. */
   private static final int FREE_VALUES = 10_000;
 
-  private static final long DAY_MILLIS = 86_400_000;
+  /** A record's field where it stands, under the name or the alias by which it is read. */
+  private record Member(String name, Place place, Schema schema) {}
 
-  private final WantedNames wanted;
-  private final IdentityHashMap<Schema, boolean[]> wantedFields = new IdentityHashMap<>();
+  private final Place whole;
+  private final IdentityHashMap<Place, IdentityHashMap<Schema, List<Member>>> members =
+      new IdentityHashMap<>();
   private BinaryDecoder in = DecoderFactory.get().binaryDecoder(new byte[0], null);
   private long itemsLeft;
   private long valuesLeft;
 
-  AvroDecoder(WantedNames wanted) {
-    this.wanted = wanted;
+  AvroDecoder(Place whole) {
+    this.whole = whole;
   }
 
   /** The last of some schemas, each of which may name those before it. */
@@ -64,7 +58,7 @@ final class AvroDecoder {
     itemsLeft = (long) bytes.length + FREE_VALUES;
     valuesLeft = (long) bytes.length * Decoder.MOST_DEPTH + FREE_VALUES;
     try {
-      walk(schema, 0, out);
+      walk(schema, whole, 0, out);
       if (bytesLeft() > 0) {
         throw undecodable(bytesLeft() + " of its bytes are left over");
       }
@@ -76,12 +70,13 @@ final class AvroDecoder {
   }
 
   /** Only checks the value if there is nowhere to write it. */
-  private void walk(Schema declared, int depth, @Nullable JsonGenerator out) throws IOException {
+  private void walk(Schema declared, Place place, int depth, @Nullable JsonGenerator out)
+      throws IOException {
     Schema schema = branch(declared);
     switch (schema.getType()) {
-      case RECORD -> walkRecord(schema, depth + 1, out);
-      case ARRAY -> walkArray(schema.getElementType(), depth + 1, out);
-      case MAP -> walkMap(schema.getValueType(), depth + 1, out);
+      case RECORD -> walkRecord(schema, place, depth + 1, out);
+      case ARRAY -> walkArray(schema.getElementType(), place, depth + 1, out);
+      case MAP -> walkMap(schema.getValueType(), place, depth + 1, out);
       case NULL -> {
         if (out != null) {
           out.writeNull();
@@ -92,13 +87,16 @@ final class AvroDecoder {
         if (out == null) {
           in.skipFixed(length);
         } else {
-          Scalars.write(ofBytes(schema, take(length)), out);
+          Scalars.write(AvroScalars.ofBytes(schema, take(length)), place, out);
         }
       }
       default -> {
         Object value = plain(schema);
         if (out != null) {
-          Scalars.write(value instanceof Long whole ? ofWhole(schema, whole) : value, out);
+          Scalars.write(
+              value instanceof Long number ? AvroScalars.ofWhole(schema, number, place) : value,
+              place,
+              out);
         }
       }
     }
@@ -111,35 +109,52 @@ final class AvroDecoder {
     return schema.isUnion() ? choose(schema.getTypes(), in.readIndex(), "a union") : schema;
   }
 
-  private void walkRecord(Schema schema, int depth, @Nullable JsonGenerator out)
+  private void walkRecord(Schema schema, Place place, int depth, @Nullable JsonGenerator out)
       throws IOException {
     Decoder.requireShallow(depth);
-    List<Schema.Field> fields = schema.getFields();
     if (out == null) {
-      for (Schema.Field field : fields) {
-        walk(field.schema(), depth, null);
+      for (Schema.Field field : schema.getFields()) {
+        walk(field.schema(), place, depth, null);
       }
-      return;
+    } else if (AvroScalars.isDecimal(schema)) {
+      int scale = in.readInt();
+      byte[] digits = take(fitting(in.readLong()));
+      Scalars.write(Scalars.decimal(digits, 0, digits.length, scale), place, out);
+    } else {
+      out.writeStartObject();
+      for (Member member : membersOf(schema, place)) {
+        walkMember(member.name, member.place, member.schema, depth, out);
+      }
+      out.writeEndObject();
     }
-    boolean[] isWanted = wantedFields.computeIfAbsent(schema, this::wantedOf);
-    out.writeStartObject();
-    for (Schema.Field field : fields) {
-      walkMember(field.name(), isWanted[field.pos()], field.schema(), depth, out);
-    }
-    out.writeEndObject();
   }
 
-  private boolean[] wantedOf(Schema schema) {
-    var isWanted = new boolean[schema.getFields().size()];
-    schema.getFields().forEach(field -> isWanted[field.pos()] = wanted.has(field.name()));
-    return isWanted;
+  private List<Member> membersOf(Schema record, Place place) {
+    var known = members.computeIfAbsent(place, _ -> new IdentityHashMap<>());
+    if (known.get(record) instanceof List<Member> found) {
+      return found;
+    }
+    List<Member> all =
+        record.getFields().stream()
+            .map(field -> {
+              String name =
+                  Stream.concat(
+                          Stream.of(field.name()),
+                          field.aliases().stream().filter(alias -> record.getField(alias) == null))
+                      .filter(one -> place.inside(one).isRead)
+                      .findFirst()
+                      .orElse(field.name());
+              return new Member(name, place.inside(name), field.schema());
+            })
+            .toList();
+    known.put(record, all);
+    return all;
   }
 
-  private void walkMember(
-      String name, boolean isWanted, Schema declared, int depth, JsonGenerator out)
+  private void walkMember(String name, Place place, Schema declared, int depth, JsonGenerator out)
       throws IOException {
-    if (isWanted) {
-      walk(declared, depth, out.writeName(name));
+    if (place.isRead) {
+      walk(declared, place, depth, out.writeName(name));
       return;
     }
     Schema schema = branch(declared);
@@ -148,25 +163,26 @@ final class AvroDecoder {
       case STRING -> {
         int length = length(schema);
         if (length <= Scalars.SHORT_BYTES) {
-          Scalars.writeUnread(name, text(take(length)), out);
+          Scalars.writeUnread(name, AvroScalars.text(take(length)), out);
         } else {
           in.skipFixed(length);
         }
       }
-      default -> walk(schema, depth, null);
+      default -> walk(schema, place, depth, null);
     }
   }
 
-  private void walkArray(Schema element, int depth, @Nullable JsonGenerator out)
+  private void walkArray(Schema element, Place place, int depth, @Nullable JsonGenerator out)
       throws IOException {
     Decoder.requireShallow(depth);
     if (out != null) {
       out.writeStartArray();
     }
+    long index = 0;
     for (long count = in.readArrayStart(); count > 0; count = in.arrayNext()) {
       claim(count);
       for (long at = 0; at < count; at++) {
-        walk(element, depth, out);
+        walk(element, out == null ? place : place.element(index++), depth, out);
       }
     }
     if (out != null) {
@@ -174,7 +190,8 @@ final class AvroDecoder {
     }
   }
 
-  private void walkMap(Schema value, int depth, @Nullable JsonGenerator out) throws IOException {
+  private void walkMap(Schema value, Place place, int depth, @Nullable JsonGenerator out)
+      throws IOException {
     Decoder.requireShallow(depth);
     if (out != null) {
       out.writeStartObject();
@@ -182,11 +199,11 @@ final class AvroDecoder {
     for (long count = in.readMapStart(); count > 0; count = in.mapNext()) {
       claim(count);
       for (long at = 0; at < count; at++) {
-        String key = text(take(fitting(in.readLong())));
+        String key = AvroScalars.text(take(fitting(in.readLong())));
         if (out == null) {
-          walk(value, depth, null);
+          walk(value, place, depth, null);
         } else {
-          walkMember(key, wanted.has(key), value, depth, out);
+          walkMember(key, place.inside(key), value, depth, out);
         }
       }
     }
@@ -212,68 +229,6 @@ final class AvroDecoder {
       case BOOLEAN -> choose(List.of(false, true), take(1)[0], "a boolean");
       default -> throw new IllegalStateException(schema.getType().toString());
     };
-  }
-
-  private static Object ofWhole(Schema schema, long value) {
-    return switch (schema.getLogicalType() instanceof LogicalType type ? type.getName() : "") {
-      case "timestamp-millis" -> Times.format(value);
-      case "timestamp-micros" -> Times.format(Math.floorDiv(value, 1_000));
-      case "timestamp-nanos" -> Times.format(Math.floorDiv(value, 1_000_000));
-      case "local-timestamp-millis" -> local(value);
-      case "local-timestamp-micros" -> local(Math.floorDiv(value, 1_000));
-      case "local-timestamp-nanos" -> local(Math.floorDiv(value, 1_000_000));
-      case "date" -> LocalDate.ofEpochDay(value);
-      case "time-millis" -> clock(value);
-      case "time-micros" -> clock(Math.floorDiv(value, 1_000));
-      default -> value;
-    };
-  }
-
-  private static String local(long millis) {
-    String utc = Times.format(millis);
-    return utc.substring(0, utc.length() - "Z".length());
-  }
-
-  private static String clock(long millis) {
-    return millis < 0 || millis >= DAY_MILLIS
-        ? "no time of day"
-        : local(millis).substring("1970-01-01T".length());
-  }
-
-  private static Object ofBytes(Schema schema, byte[] bytes) {
-    boolean fits = bytes.length > 0 && bytes.length <= Scalars.MOST_DECIMAL_BYTES;
-    return switch (schema.getLogicalType()) {
-      case LogicalTypes.Decimal decimal when fits ->
-          new BigDecimal(new BigInteger(bytes), decimal.getScale());
-      case LogicalTypes.BigDecimal _ when fits -> bigDecimal(bytes);
-      case LogicalTypes.Decimal _, LogicalTypes.BigDecimal _ -> "a decimal out of range";
-      case LogicalTypes.Uuid _ when schema.getType() == Schema.Type.FIXED -> {
-        var halves = ByteBuffer.wrap(bytes);
-        yield new UUID(halves.getLong(), halves.getLong());
-      }
-      case null, default -> text(bytes);
-    };
-  }
-
-  /** Its bytes hold the digits and then the scale. */
-  private static Object bigDecimal(byte[] bytes) {
-    var parts = DecoderFactory.get().binaryDecoder(bytes, null);
-    try {
-      long length = parts.readLong();
-      if (length < 1 || length > bytes.length) {
-        throw claimsTooMuch();
-      }
-      var digits = new byte[(int) length];
-      parts.readFixed(digits);
-      return new BigDecimal(new BigInteger(digits), parts.readInt());
-    } catch (IOException _) {
-      throw undecodable("a decimal ends early");
-    }
-  }
-
-  /** What is not UTF-8 becomes U+FFFD, which no field of a reading takes. */
-  private static String text(byte[] bytes) {
-    return new String(bytes, UTF_8);
   }
 
   private int length(Schema schema) throws IOException {
@@ -304,11 +259,11 @@ final class AvroDecoder {
     return choices.get(index);
   }
 
-  private static BadInputException claimsTooMuch() {
+  static BadInputException claimsTooMuch() {
     return undecodable("it claims more than its bytes can hold");
   }
 
-  private static BadInputException undecodable(String cause) {
+  static BadInputException undecodable(String cause) {
     return new BadInputException("the record is not Avro of its schema: " + cause);
   }
 }

@@ -48,7 +48,8 @@ public final class AvroOptions {
     }
     if (isChosen && registry != null && schema == null) {
       return BinaryFormat.avro(
-          new SchemaRegistry(new RegistryCalls(registry, credentials, caFile, notices)));
+          new SchemaRegistry(
+              new RegistryCalls(registry, credentials, caFile, notices), SchemaRegistry.MOST_LAG));
     }
     if (isChosen && registry == null && schema != null) {
       return BinaryFormat.avro(schema);

@@ -6,12 +6,10 @@ import io.gridfold.input.text.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Avro or Protobuf, with what says how its records are laid out. */
@@ -19,31 +17,41 @@ public final class BinaryFormat {
   /** Null if each record names its own schema. */
   private final @Nullable Shape shape;
 
-  private final Function<WantedNames, Decoder> decoders;
+  private final Function<Place, Decoder> decoders;
 
-  private BinaryFormat(@Nullable Shape shape, Function<WantedNames, Decoder> decoders) {
+  private BinaryFormat(@Nullable Shape shape, Function<Place, Decoder> decoders) {
     this.shape = shape;
     this.decoders = decoders;
   }
 
   static BinaryFormat protobuf(Path descriptorFile, String message) throws IOException {
-    var type = DescriptorSet.find(descriptorFile, message);
-    return new BinaryFormat(new Shape.OfMessage(type), wanted -> new ProtobufDecoder(type, wanted));
+    return protobuf(descriptorFile, message, Map.of());
+  }
+
+  /** Takes the message's index in some of a registry's schemas, by their ids. */
+  static BinaryFormat protobuf(
+      Path descriptorFile, String message, Map<Integer, List<Integer>> indexes) throws IOException {
+    var shape = new Shape.OfMessage(DescriptorSet.find(descriptorFile, message));
+    var places = new MessageIndexes(shape.type(), indexes);
+    return new BinaryFormat(shape, whole -> new ProtobufDecoder(shape, places, whole));
   }
 
   /** Records with no prefix, which were all written with this schema. */
   static BinaryFormat avro(Path schemaFile) throws IOException {
-    Schema schema;
+    Shape.OfAvro shape;
     try {
-      schema = AvroDecoder.parse(List.of(Files.readString(schemaFile)));
+      shape = new Shape.OfAvro(AvroDecoder.parse(List.of(Files.readString(schemaFile))));
     } catch (BadInputException e) {
       throw new IOException(schemaFile + ": " + e.reason(), e);
     }
     return new BinaryFormat(
-        new Shape.OfAvro(schema),
-        wanted -> {
-          var avro = new AvroDecoder(wanted);
-          return (record, out) -> avro.write(schema, record, 0, out);
+        shape,
+        whole -> {
+          var avro = new AvroDecoder(whole);
+          return (record, _, out) -> {
+            avro.write(shape.schema(), record, 0, out);
+            return shape;
+          };
         });
   }
 
@@ -51,18 +59,13 @@ public final class BinaryFormat {
   static BinaryFormat avro(SchemaRegistry registry) {
     return new BinaryFormat(
         null,
-        wanted -> {
-          var avro = new AvroDecoder(wanted);
+        whole -> {
+          var avro = new AvroDecoder(whole);
           SchemaRegistry.Lookup schemas = registry.lookup();
-          Set<Schema> checked = Collections.newSetFromMap(new IdentityHashMap<>());
-          return (record, out) -> {
-            Schema schema = schemas.of(SchemaRegistry.id(record));
-            // A value that a later schema has renamed must not be taken for 0.
-            if (wanted.takesZeros() && !checked.contains(schema)) {
-              wanted.requireIn(new Shape.OfAvro(schema));
-              checked.add(schema);
-            }
-            avro.write(schema, record, SchemaRegistry.PREFIX_BYTES, out);
+          return (record, origin, out) -> {
+            Shape.OfAvro shape = schemas.of(SchemaRegistry.id(record), origin);
+            avro.write(shape.schema(), record, SchemaRegistry.PREFIX_BYTES, out);
+            return shape;
           };
         });
   }
@@ -75,9 +78,17 @@ public final class BinaryFormat {
     }
   }
 
-  /** For records that are at hand now: it asks a registry only once for an id that it lacks. */
+  /** For records that are at hand now. */
   public BinaryInput input(InputOptions options) {
-    // Its JSON may begin as an export does, but is none.
-    return new BinaryInput(decoders.apply(new WantedNames(options)), options.droppingTags());
+    return input(options, Set.of());
+  }
+
+  /** The same, given the datasets whose value a record's schema may lack. */
+  public BinaryInput input(InputOptions options, Set<String> mayLack) {
+    return new BinaryInput(
+        decoders.apply(Place.of(options)),
+        // Its JSON may begin as an export does, but is none.
+        options.forTypedInput().droppingTags(),
+        new SchemaValues(options, mayLack));
   }
 }

@@ -28,19 +28,45 @@ public final class BinaryInput {
 
   private final Decoder decoder;
   private final InputOptions options;
+  private final SchemaValues values;
   private final ByteArrayOutputStream text = new ByteArrayOutputStream();
 
-  BinaryInput(Decoder decoder, InputOptions options) {
+  BinaryInput(Decoder decoder, InputOptions options, SchemaValues values) {
     this.decoder = decoder;
     this.options = options;
+    this.values = values;
   }
 
-  /** Throws {@link BadInputException} for a record that cannot be decoded. */
-  public Parsed parse(byte[] record, long nowMillis) {
+  /**
+   * Throws {@link BadInputException} for a record whose bytes cannot be decoded, and {@link
+   * SoundRecordException} if something else stands in the way.
+   */
+  public Parsed parse(byte[] record, Origin origin, long nowMillis) {
+    String doubt = decoder.doubt(record);
+    if (doubt == null) {
+      return read(record, origin, nowMillis);
+    }
+    try {
+      if (read(record, origin, nowMillis).readings() > 0) {
+        throw new SoundRecordException(doubt);
+      }
+    } catch (BadInputException _) {
+      // Then it is of another type indeed.
+    }
+    throw new BadInputException(doubt);
+  }
+
+  private Parsed read(byte[] record, Origin origin, long nowMillis) {
     text.reset();
-    spell(record, text);
+    Shape schema = spell(record, origin, text);
     byte[] json = text.toByteArray();
-    return Input.parse(json[0] == '[' ? InputFormat.JSON : format(), options, json, nowMillis);
+    InputFormat format = json[0] == '[' ? InputFormat.JSON : format();
+    return values.judge(schema, Input.parse(format, options, json, nowMillis));
+  }
+
+  /** Whether a record's schema has had a field for the value of the dataset at some place. */
+  public boolean hasMetValueField(int share) {
+    return values.declares(share);
   }
 
   /**
@@ -54,6 +80,9 @@ public final class BinaryInput {
       throw new BadInputException(
           "a file may hold one message of up to 64 MiB; save its rows as several files");
     }
+    if (decoder.doubt(message) instanceof String doubt) {
+      throw new BadInputException(doubt);
+    }
     // The decoder checks all of a message before it writes any.
     var fault = new CompletableFuture<Throwable>();
     Pipe pipe = Pipe.open();
@@ -64,7 +93,7 @@ public final class BinaryInput {
           .start(() -> {
             try (written) {
               try {
-                spell(message, written);
+                var _ = spell(message, Origin.NONE, written);
               } catch (RuntimeException | Error e) {
                 fault.complete(e);
               }
@@ -81,10 +110,11 @@ public final class BinaryInput {
     return options.rows == null ? InputFormat.NDJSON : InputFormat.JSON;
   }
 
-  private void spell(byte[] record, OutputStream json) {
+  private Shape spell(byte[] record, Origin origin, OutputStream json) {
     var out = JSON.createGenerator(ObjectWriteContext.empty(), json);
-    decoder.write(record, out);
+    Shape schema = decoder.write(record, origin, out);
     out.close();
+    return schema;
   }
 
   /** Ends in its writer's fault, if there is one. */

@@ -2,14 +2,23 @@ package io.gridfold.cli.binary;
 
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.InputLimits;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** Spells records of one binary format as JSON, with only the fields that are wanted. */
+/** Spells records of one binary format as JSON, with only the {@link Place}s that are read. */
 interface Decoder {
   int MOST_DEPTH = InputLimits.MAX_JSON_DEPTH;
 
-  /** Throws {@link BadInputException} unless the bytes are exactly one record. */
-  void write(byte[] record, JsonGenerator out);
+  /**
+   * Gives the shape of the record's schema, which is the same object for each of its records.
+   * Throws {@link BadInputException} unless the bytes are exactly one record.
+   */
+  Shape write(byte[] record, Origin origin, JsonGenerator out);
+
+  /** Why a record may be of another type than it would be read as, if so. */
+  default @Nullable String doubt(byte[] record) {
+    return null;
+  }
 
   static void requireShallow(int depth) {
     if (depth > MOST_DEPTH) {

@@ -4,8 +4,8 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.WireFormat;
-import io.gridfold.input.row.Field;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,6 @@ final class MessageLayout {
     final boolean isRepeated;
     final boolean isPackable;
     final boolean isMessage;
-    final boolean isWanted;
 
     /** Whether its absence stands for 0, or for the like of its type. */
     final boolean isPlain;
@@ -59,7 +58,6 @@ final class MessageLayout {
       isRepeated = field.isRepeated();
       isPackable = field.isPackable();
       isMessage = field.getJavaType() == FieldDescriptor.JavaType.MESSAGE;
-      isWanted = wanted.has(name);
       isPlain = !isRepeated && !field.hasPresence();
       rivals =
           field.getRealContainingOneof() instanceof OneofDescriptor oneof
@@ -73,7 +71,7 @@ final class MessageLayout {
     /** That of its messages. */
     MessageLayout inner() {
       if (inner == null) {
-        inner = of(field.getMessageType(), wanted, known);
+        inner = of(field.getMessageType(), known);
       }
       return inner;
     }
@@ -82,38 +80,29 @@ final class MessageLayout {
   final Kind kind;
   final List<Slot> slots = new ArrayList<>();
 
-  /** The plain numbers that may be a latitude and a longitude, if it has both. */
-  final List<Slot> plainPosition;
-
   private final @Nullable Slot[] byLowNumber = new @Nullable Slot[64];
+  private final IdentityHashMap<Place, Place[]> places = new IdentityHashMap<>();
   private final Descriptor type;
-  final WantedNames wanted;
   private final Map<Descriptor, MessageLayout> known;
 
-  private MessageLayout(Descriptor type, WantedNames wanted, Map<Descriptor, MessageLayout> known) {
+  private MessageLayout(Descriptor type, Map<Descriptor, MessageLayout> known) {
     this.type = type;
-    this.wanted = wanted;
     this.known = known;
     kind = Kind.of(type);
     type.getFields().forEach(field -> slots.add(new Slot(field)));
     slots.stream()
         .filter(slot -> slot.field.getNumber() < byLowNumber.length)
         .forEach(slot -> byLowNumber[slot.field.getNumber()] = slot);
-    List<Slot> lats = plainHolding(Field.LAT);
-    List<Slot> lons = plainHolding(Field.LON);
-    plainPosition =
-        lats.isEmpty() || lons.isEmpty() || lats.equals(lons)
-            ? List.of()
-            : slots.stream().filter(slot -> lats.contains(slot) || lons.contains(slot)).toList();
   }
 
-  static MessageLayout of(
-      Descriptor type, WantedNames wanted, Map<Descriptor, MessageLayout> known) {
-    return known.computeIfAbsent(type, _ -> new MessageLayout(type, wanted, known));
+  static MessageLayout of(Descriptor type, Map<Descriptor, MessageLayout> known) {
+    return known.computeIfAbsent(type, _ -> new MessageLayout(type, known));
   }
 
-  private List<Slot> plainHolding(Field field) {
-    return slots.stream().filter(slot -> slot.isPlain && wanted.mayHold(slot.name, field)).toList();
+  /** Those of its fields, by their indexes, in a message that stands at some place. */
+  Place[] placesIn(Place place) {
+    return places.computeIfAbsent(
+        place, at -> slots.stream().map(slot -> at.inside(slot.name)).toArray(Place[]::new));
   }
 
   /** Null for a field that a later version of the message has added. */

@@ -1,13 +1,10 @@
 package io.gridfold.cli.binary;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that bytes are one message of a type, also in the fields that nobody reads. */
@@ -17,44 +14,31 @@ final class ProtobufCheck {
   private ProtobufCheck() {}
 
   /** Gives where the message starts, which is after any prefix of a schema registry. */
-  static int check(byte[] record, Descriptor type, MessageLayout layout) throws IOException {
+  static int check(byte[] record, MessageLayout layout, Place whole) throws IOException {
     var in = CodedInputStream.newInstance(record);
-    // No field's tag is zero.
-    if (record.length > 0 && record[0] == 0) {
-      in.skipRawBytes(SchemaRegistry.PREFIX_BYTES);
-      requireIndex(in, type);
+    if (MessageIndexes.hasPrefix(record)) {
+      var _ = MessageIndexes.read(in);
     }
     int start = in.getTotalBytesRead();
-    checkFields(in, layout, 1, 0);
+    checkFields(in, layout, whole, 1, 0);
     return start;
   }
 
-  /** The prefix ends in the message's place in its file. An empty list stands for the first. */
-  private static void requireIndex(CodedInputStream in, Descriptor type) throws IOException {
-    var own = new ArrayList<Integer>();
-    for (Descriptor at = type; at != null; at = at.getContainingType()) {
-      own.addFirst(at.getIndex());
-    }
-    int count = in.readSInt32();
-    if (count < 0 || count > Decoder.MOST_DEPTH) {
-      throw new InvalidProtocolBufferException("its prefix has no message index");
-    }
-    var found = new ArrayList<Integer>(count == 0 ? List.of(0) : List.of());
-    while (found.size() < count) {
-      found.add(in.readSInt32());
-    }
-    if (!found.equals(own)) {
-      throw new InvalidProtocolBufferException(
-          "its prefix has the message index " + found + ", not " + own);
-    }
-  }
-
-  /** Reads up to the limit, or in a group up to its end tag. Unknown groups have no layout. */
+  /**
+   * Reads up to the limit, or in a group up to its end tag. Unknown groups have no layout.
+   *
+   * @param place null if any of its fields may be read
+   */
   private static void checkFields(
-      CodedInputStream in, @Nullable MessageLayout layout, int depth, int endTag)
+      CodedInputStream in,
+      @Nullable MessageLayout layout,
+      @Nullable Place place,
+      int depth,
+      int endTag)
       throws IOException {
     Decoder.requireShallow(depth);
     var seen = new BitSet();
+    Place[] places = layout == null || place == null ? null : layout.placesIn(place);
     for (int tag = in.readTag(); tag != endTag; tag = in.readTag()) {
       int wireType = WireFormat.getTagWireType(tag);
       int number = WireFormat.getTagFieldNumber(tag);
@@ -62,21 +46,31 @@ final class ProtobufCheck {
         throw new InvalidProtocolBufferException("a group has only one of its ends");
       }
       MessageLayout.Slot slot = layout == null ? null : layout.find(number);
-      if (slot != null && slot.isWanted && !slot.isRepeated) {
+      Place own = slot == null || places == null ? place : places[slot.index];
+      if (slot != null && !slot.isRepeated && (own == null || own.isRead)) {
         requireFirst(slot, seen);
       }
       if (slot != null && wireType != slot.type.getWireType()) {
         checkPacked(in, slot, wireType);
       } else if (wireType == WireFormat.WIRETYPE_START_GROUP) {
-        checkFields(in, slot == null ? null : slot.inner(), depth + 1, endTag(number));
+        checkFields(
+            in, slot == null ? null : slot.inner(), inside(slot, own), depth + 1, endTag(number));
       } else if (slot != null && slot.isMessage) {
         int outer = in.pushLimit(in.readRawVarint32());
-        checkFields(in, slot.inner(), depth + 1, 0);
+        checkFields(in, slot.inner(), inside(slot, own), depth + 1, 0);
         in.popLimit(outer);
       } else {
         in.skipField(tag);
       }
     }
+  }
+
+  /** That of a field's messages. It knows neither an element's number nor an entry's key. */
+  private static @Nullable Place inside(MessageLayout.@Nullable Slot slot, @Nullable Place own) {
+    if (slot == null || own == null || !own.isRead || (!slot.isRepeated && own.fields == 0)) {
+      return own;
+    }
+    return slot.isRepeated ? own.eachElement : null;
   }
 
   /** Protobuf's own readers merge messages that were joined, into a reading that never was. */

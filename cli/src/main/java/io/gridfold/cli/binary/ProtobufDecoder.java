@@ -5,15 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.WireFormat;
 import io.gridfold.cli.binary.MessageLayout.Slot;
+import io.gridfold.input.row.Field;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.Times;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -26,6 +25,8 @@ import tools.jackson.core.JsonGenerator;
 final class ProtobufDecoder implements Decoder {
   /** From the year 1 to 9999, as a Timestamp's own rules have it. */
   private static final long MOST_SECONDS = 253_402_300_799L;
+
+  private static final int COORDINATES = Field.LAT.bit() | Field.LON.bit();
 
   /** The bytes of a value, without its tag or length. */
   private record Span(byte[] bytes, int from, int until) {
@@ -56,52 +57,75 @@ final class ProtobufDecoder implements Decoder {
     void accept(Span value) throws IOException;
   }
 
-  private final Descriptor type;
-  private final MessageLayout layout;
+  private final Shape.OfMessage shape;
+  private final MessageIndexes indexes;
+  private final Place whole;
+  private final MessageLayout outermost;
 
-  ProtobufDecoder(Descriptor type, WantedNames wanted) {
-    this.type = type;
-    layout = MessageLayout.of(type, wanted, new HashMap<>());
+  /** The mask of the row's fields so far that are plain numbers, and not on the wire. */
+  private int unsent;
+
+  ProtobufDecoder(Shape.OfMessage shape, MessageIndexes indexes, Place whole) {
+    this.shape = shape;
+    this.indexes = indexes;
+    this.whole = whole;
+    outermost = MessageLayout.of(shape.type(), new HashMap<>());
   }
 
   @Override
-  public void write(byte[] record, JsonGenerator out) {
+  public Shape write(byte[] record, Origin origin, JsonGenerator out) {
     try {
-      int start = ProtobufCheck.check(record, type, layout);
-      writeMessage(layout, new Span(record, start, record.length), out);
+      int start = ProtobufCheck.check(record, outermost, whole);
+      writeMessage(outermost, whole, new Span(record, start, record.length), out);
+      return shape;
     } catch (IOException e) {
-      // The library's first sentence is the cause.
-      String cause = String.valueOf(e.getMessage()).replaceFirst("\\.(\\s.*)?$", "");
-      throw new BadInputException(
-          "this is not one " + type.getFullName() + " of Protobuf: " + printable(cause, 160));
+      throw undecodable(e);
     }
   }
 
-  private static void writeMessage(MessageLayout layout, Span message, JsonGenerator out)
+  @Override
+  public @Nullable String doubt(byte[] record) {
+    try {
+      return indexes.doubt(record);
+    } catch (IOException e) {
+      throw undecodable(e);
+    }
+  }
+
+  private BadInputException undecodable(IOException fault) {
+    // The library's first sentence is the cause.
+    String cause = String.valueOf(fault.getMessage()).replaceFirst("\\.(\\s.*)?$", "");
+    return new BadInputException(
+        "this is not one " + shape.type().getFullName() + " of Protobuf: " + printable(cause, 160));
+  }
+
+  private void writeMessage(MessageLayout layout, Place place, Span message, JsonGenerator out)
       throws IOException {
     @Nullable Found[] found = find(layout, message);
     switch (layout.kind) {
-      case OBJECT -> writeObject(layout, found, out);
-      case WRAPPER -> Scalars.write(held(layout, found, 0), out);
+      case OBJECT -> writeObject(layout, place, found, out);
+      case WRAPPER -> Scalars.write(held(layout, found, 0), place, out);
       case TIMESTAMP ->
           out.writeString(instant((Long) held(layout, found, 0), (Long) held(layout, found, 1)));
-      case DECIMAL -> Scalars.write(decimal(found[0], (Long) held(layout, found, 2)), out);
+      case DECIMAL -> Scalars.write(decimal(found[0], (Long) held(layout, found, 2)), place, out);
     }
   }
 
-  private static void writeObject(MessageLayout layout, @Nullable Found[] found, JsonGenerator out)
+  private void writeObject(
+      MessageLayout layout, Place place, @Nullable Found[] found, JsonGenerator out)
       throws IOException {
-    boolean hasPosition = false;
-    for (Slot slot : layout.plainPosition) {
-      hasPosition |= found[slot.index] != null;
-    }
+    int unsentAround = unsent;
+    unsent = place.isRow ? 0 : unsent;
+    Place[] places = layout.placesIn(place);
     out.writeStartObject();
     for (Slot slot : layout.slots) {
       Found field = found[slot.index];
-      if (slot.isWanted && !hasPosition && layout.plainPosition.contains(slot)) {
-        out.writeNullProperty(slot.name);
-      } else if (slot.isWanted) {
-        writeField(layout, slot, field, out.writeName(slot.name));
+      Place own = places[slot.index];
+      if (field == null && slot.isPlain && completesNoPosition(own)) {
+        out.writeStringProperty(
+            slot.name, "unset, as is " + (own.holds(Field.LAT) ? "lon" : "lat"));
+      } else if (own.isRead) {
+        writeField(layout, slot, own, field, out.writeName(slot.name));
       } else if ((slot.type == WireFormat.FieldType.STRING
               || slot.type == WireFormat.FieldType.ENUM)
           && !slot.isRepeated
@@ -110,51 +134,66 @@ final class ProtobufDecoder implements Decoder {
       }
     }
     out.writeEndObject();
+    unsent = place.isRow ? unsentAround : unsent;
   }
 
-  private static void writeField(
-      MessageLayout layout, Slot slot, @Nullable Found field, JsonGenerator out)
+  /**
+   * Takes a plain number that is not on the wire. One coordinate may be 0 that way, but not both.
+   */
+  private boolean completesNoPosition(Place place) {
+    unsent |= place.fields;
+    return (place.fields & COORDINATES) != 0 && (unsent & COORDINATES) == COORDINATES;
+  }
+
+  private void writeField(
+      MessageLayout layout, Slot slot, Place place, @Nullable Found field, JsonGenerator out)
       throws IOException {
     if (slot.isRepeated && slot.field.isMapField()) {
       out.writeStartObject();
-      eachValue(layout, slot, field, entry -> writeEntry(slot.inner(), entry, out));
+      eachValue(layout, slot, field, entry -> writeEntry(slot.inner(), place, entry, out));
       out.writeEndObject();
     } else if (slot.isRepeated) {
       out.writeStartArray();
-      eachValue(layout, slot, field, value -> writeElements(slot, value, out));
+      eachValue(layout, slot, field, value -> writeElements(slot, place, value, out));
       out.writeEndArray();
     } else if (field == null && !slot.isPlain) {
       out.writeNull();
     } else if (field == null || !slot.isMessage) {
-      Scalars.write(scalar(slot, field == null ? zero(slot) : field.last), out);
+      Scalars.write(scalar(slot, field == null ? zero(slot) : field.last), place, out);
     } else {
-      writeMessage(slot.inner(), field.last, out);
+      writeMessage(slot.inner(), place, field.last, out);
     }
   }
 
-  private static void writeEntry(MessageLayout entry, Span bytes, JsonGenerator out)
+  private void writeEntry(MessageLayout entry, Place map, Span bytes, JsonGenerator out)
       throws IOException {
     @Nullable Found[] found = find(entry, bytes);
     String key = held(entry, found, 0).toString();
     Slot value = entry.slots.get(1);
-    if (entry.wanted.has(key)) {
-      writeField(entry, value, found[1], out.writeName(key));
+    Place place = map.inside(key);
+    if (place.isRead) {
+      writeField(entry, value, place, found[1], out.writeName(key));
     } else if (value.type == WireFormat.FieldType.STRING) {
       Scalars.writeUnread(key, held(entry, found, 1).toString(), out);
     }
   }
 
   /** A value that may be packed is a run of them, if only of one. */
-  private static void writeElements(Slot slot, Span value, JsonGenerator out) throws IOException {
+  private void writeElements(Slot slot, Place array, Span value, JsonGenerator out)
+      throws IOException {
     if (slot.isMessage) {
-      writeMessage(slot.inner(), value, out);
+      writeMessage(slot.inner(), nextIn(array, out), value, out);
     } else if (slot.isPackable) {
       for (CodedInputStream in = value.open(); !in.isAtEnd(); ) {
-        Scalars.write(number(slot, in), out);
+        Scalars.write(number(slot, in), nextIn(array, out), out);
       }
     } else {
-      Scalars.write(scalar(slot, value), out);
+      Scalars.write(scalar(slot, value), nextIn(array, out), out);
     }
+  }
+
+  private static Place nextIn(Place array, JsonGenerator out) {
+    return array.element(out.streamWriteContext().getEntryCount());
   }
 
   private static @Nullable Found[] find(MessageLayout layout, Span message) throws IOException {
@@ -272,8 +311,6 @@ final class ProtobufDecoder implements Decoder {
 
   private static Object decimal(@Nullable Found digits, long scale) {
     Span span = digits == null ? Span.EMPTY : digits.last;
-    return span.length() == 0 || span.length() > Scalars.MOST_DECIMAL_BYTES
-        ? "a decimal out of range"
-        : new BigDecimal(new BigInteger(span.bytes, span.from, span.length()), (int) scale);
+    return Scalars.decimal(span.bytes, span.from, span.length(), (int) scale);
   }
 }

@@ -19,14 +19,16 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /**
- * Asks a schema registry over HTTP. Only its 404 says anything about a record: other trouble is
+ * Asks a schema registry over HTTP. Only its own 404 says anything about a record: other trouble is
  * outwaited, or ends the command with an {@link IllegalStateException}. One thread uses it.
  */
 final class RegistryCalls {
@@ -76,10 +78,13 @@ final class RegistryCalls {
       try {
         HttpResponse<byte[]> reply = send(path);
         int status = reply.statusCode();
-        if (status != 408 && status != 429 && status < 500) {
-          return read(path, status, reply.body());
+        JsonNode body = json(reply.body());
+        // A proxy that has lost its route gives a 404 too, but none with the registry's code.
+        boolean isProxys = status == 404 && body.path("error_code").asInt(0) == 0;
+        if (status != 408 && status != 429 && status < 500 && !isProxys) {
+          return read(path, status, body);
         }
-        trouble = "it gives " + status;
+        trouble = isProxys ? "another server gives 404 in its place" : "it gives " + status;
       } catch (CompletionException e) {
         if (Stream.iterate((Throwable) e, cause -> cause != null, Throwable::getCause)
             .anyMatch(CertificateException.class::isInstance)) {
@@ -88,10 +93,27 @@ final class RegistryCalls {
         }
         trouble = String.valueOf(e.getCause());
       }
-      notices.accept("waiting for the schema registry at " + url + ": " + trouble);
-      LockSupport.parkNanos(pause.toNanos());
-      pause = Duration.ofNanos(Math.min(2 * pause.toNanos(), LONGEST_PAUSE.toNanos()));
+      pause = pause(trouble, pause);
     }
+  }
+
+  /** Repeats a question until it has an answer, or it has been asked after some time. */
+  Optional<JsonNode> await(String path, Supplier<Optional<JsonNode>> question, long untilMillis) {
+    for (Duration pause = FIRST_PAUSE; ; ) {
+      boolean isLast = System.currentTimeMillis() >= untilMillis;
+      Optional<JsonNode> answer = question.get();
+      if (answer.isPresent() || isLast) {
+        return answer;
+      }
+      pause = pause("it does not know " + path + " yet", pause);
+    }
+  }
+
+  /** Gives the next pause. */
+  private Duration pause(String trouble, Duration pause) {
+    notices.accept("waiting for the schema registry at " + url + ": " + trouble);
+    LockSupport.parkNanos(pause.toNanos());
+    return Duration.ofNanos(Math.min(2 * pause.toNanos(), LONGEST_PAUSE.toNanos()));
   }
 
   private HttpResponse<byte[]> send(String path) {
@@ -109,8 +131,17 @@ final class RegistryCalls {
         .join();
   }
 
-  private Optional<JsonNode> read(String path, int status, byte[] body) {
-    if (status == 404) {
+  private static JsonNode json(byte[] body) {
+    try {
+      return JsonMapper.shared().readTree(body);
+    } catch (JacksonException _) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  private Optional<JsonNode> read(String path, int status, JsonNode body) {
+    // For a path that it does not serve at all, its code is a plain 404.
+    if (status == 404 && body.path("error_code").asInt(0) / 100 == 404) {
       return Optional.empty();
     }
     if (status == 401 || status == 403) {
@@ -118,14 +149,8 @@ final class RegistryCalls {
           "gives %d, and so refuses %s --registry-credentials"
               .formatted(status, authorization == null ? "a client with no" : "the"));
     }
-    try {
-      if (status == 200
-          && JsonMapper.shared().readTree(body) instanceof JsonNode reply
-          && reply.path("schema").isString()) {
-        return Optional.of(reply);
-      }
-    } catch (JacksonException _) {
-      // It is some other server's page.
+    if (status == 200 && body.path("schema").isString()) {
+      return Optional.of(body);
     }
     throw failure("gives " + status + " and no schema for " + path + ". Check its URL");
   }

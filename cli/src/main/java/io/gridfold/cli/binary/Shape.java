@@ -38,13 +38,16 @@ interface Shape {
     return false;
   }
 
-  /** A union has all that its branches have. */
+  /** A union has all that its branches have, and a field goes by its aliases too. */
   record OfAvro(Schema schema) implements Shape {
     @Override
     public Stream<Map.Entry<String, Shape>> members() {
       return branches(Schema.Type.RECORD)
+          .filter(record -> !AvroScalars.isDecimal(record))
           .flatMap(record -> record.getFields().stream())
-          .map(field -> Map.entry(field.name(), new OfAvro(field.schema())));
+          .flatMap(field ->
+              Stream.concat(Stream.of(field.name()), field.aliases().stream())
+                  .map(name -> Map.entry(name, new OfAvro(field.schema()))));
     }
 
     @Override

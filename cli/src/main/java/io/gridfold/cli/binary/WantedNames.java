@@ -6,94 +6,98 @@ import static io.gridfold.input.text.BadInputException.quote;
 import io.gridfold.input.row.ColumnNames;
 import io.gridfold.input.row.Field;
 import io.gridfold.input.row.InputOptions;
-import io.gridfold.input.row.Missing;
 import io.gridfold.input.text.BadInputException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The names in a schema that the options could read. Most of a real record's are not. Immutable.
- */
+/** Finds the names that the options read in a schema. Immutable. */
 final class WantedNames {
   private static final int SHOWN_CHARS = 300;
 
   private final InputOptions options;
   private final ColumnNames names;
 
-  /** Each given path in lower case, between dots. */
-  private final List<String> paths = new ArrayList<>();
-
   WantedNames(InputOptions options) {
     this.options = options;
     names = options.names;
-    for (InputOptions own : options.all()) {
-      Field.ALL.stream()
-          .filter(own.names::isGiven)
-          .forEach(one -> paths.add(dotted(own.names.wanted(one))));
-    }
-    if (options.rows != null) {
-      paths.add(dotted(options.rows));
-    }
   }
 
-  /** Whether a member of this name may be read, at whatever depth. */
-  boolean has(String name) {
-    String step = dotted(name);
-    return options.all().stream().anyMatch(own -> own.names.match(name).fields() != 0)
-        || paths.stream().anyMatch(path -> path.contains(step));
-  }
-
-  /** Whether a member of this name may be the one that holds a field. */
-  boolean mayHold(String name, Field field) {
-    return (names.match(name).fields() & field.bit()) != 0
-        || (names.isGiven(field) && dotted(names.wanted(field)).endsWith(dotted(name)));
-  }
-
-  boolean takesZeros() {
-    return options.missing == Missing.ZERO;
-  }
-
-  private static String dotted(String path) {
-    return "." + path.toLowerCase(Locale.ROOT) + ".";
-  }
-
-  /** Throws {@link BadInputException} unless a record of this shape can have each named field. */
+  /** Throws {@link BadInputException} unless a record of this shape can have each needed field. */
   void requireIn(Shape record) {
     options.further.forEach(own -> new WantedNames(own).requireIn(record));
-    List<Shape> rows =
-        options.rows == null
-            ? Stream.concat(Stream.of(record), record.elements()).toList()
-            : follow(List.of(record), options.rows).stream().flatMap(Shape::elements).toList();
+    List<Shape> rows = rowsOf(record);
     if (rows.isEmpty()) {
       throw new BadInputException(
           "rows= must name a repeated field or an array, and "
               + quote(String.valueOf(options.rows))
               + " is neither");
     }
-    int held = 0;
-    for (Field field : Field.ALL) {
-      // Rows may share any key of the record around them but the value.
-      boolean isShared = field != Field.VALUE && lack(List.of(record), field) == null;
-      held |= isShared || lack(rows, field) == null ? field.bit() : 0;
-    }
-    int lacking = options.missingBeside(held) | (names.givenFields() & Field.TAGS & ~held);
+    int held = held(record, rows);
+    int lacking = options.missingBeside(held);
     if (lacking != 0) {
       int parts = Field.first(lacking).parts() & names.givenFields() & ~held;
       throw Objects.requireNonNull(lack(rows, Field.first(parts == 0 ? lacking : parts)));
     }
   }
 
+  /** Why no row of a record of this shape can have the first dataset's value, if so. */
+  @Nullable String lackOfValue(Shape record) {
+    try {
+      return lack(rowsOf(record), Field.VALUE) instanceof BadInputException e ? e.reason() : null;
+    } catch (BadInputException noRows) {
+      return noRows.reason();
+    }
+  }
+
+  /** Whether the shape itself names that value. A map's keys may be any. */
+  boolean hasValueField(Shape record) {
+    if (lackOfValue(record) != null) {
+      return false;
+    }
+    List<Shape> rows = rowsOf(record);
+    return names.isGiven(Field.VALUE)
+        ? !follow(rows, names.wanted(Field.VALUE)).contains(Shape.ANYTHING)
+        : hasMemberFor(rows, Field.VALUE);
+  }
+
+  boolean hasAllButValue(Shape record) {
+    try {
+      return (options.missingBeside(held(record, rowsOf(record))) & ~Field.OWN) == 0;
+    } catch (BadInputException noRows) {
+      return false;
+    }
+  }
+
+  private List<Shape> rowsOf(Shape record) {
+    return options.rows == null
+        ? Stream.concat(Stream.of(record), record.elements()).toList()
+        : follow(List.of(record), options.rows).stream().flatMap(Shape::elements).toList();
+  }
+
+  /** The mask of the fields that its rows can have. */
+  private int held(Shape record, List<Shape> rows) {
+    int held = 0;
+    for (Field field : Field.ALL) {
+      // Rows may share any key of the record around them but the value.
+      boolean isShared = field != Field.VALUE && lack(List.of(record), field) == null;
+      held |= isShared || lack(rows, field) == null ? field.bit() : 0;
+    }
+    return held;
+  }
+
+  private boolean hasMemberFor(List<Shape> rows, Field field) {
+    return members(rows)
+        .anyMatch(member -> (names.match(member.getKey()).fields() & field.bit()) != 0);
+  }
+
   /** Why none of some records can hold a field, if so. */
   private @Nullable BadInputException lack(List<Shape> rows, Field field) {
     if (!names.isGiven(field)) {
-      return rows.stream().anyMatch(Shape::hasAnyKey)
-              || members(rows).anyMatch(member -> mayHold(member.getKey(), field))
+      return rows.stream().anyMatch(Shape::hasAnyKey) || hasMemberFor(rows, field)
           ? null
           : new BadInputException(
               field.tag() < 0 ? names.missing(field, "field") + there(rows) : "no such tag");

@@ -39,6 +39,7 @@ final class BadRecordRatio {
   }
 
   void good() {
+    creditValueless();
     good++;
     liveExpired = 0;
     thinOutStretch();
@@ -50,19 +51,36 @@ final class BadRecordRatio {
    * @param isLive whether it was sent during this run, and so is no part of a backlog
    */
   void expired(boolean isLive) {
+    creditValueless();
     expired++;
     liveExpired += isLive ? 1 : 0;
     thinOutStretch();
   }
 
-  /** Counts a record that {@code missing=skip} has passed over. */
+  /**
+   * Counts a record that {@code missing=skip} has passed over. Once some record has had a value, it
+   * is as sound as that one.
+   */
   void valueless() {
     valueless++;
+    if (!hasHadNoValue()) {
+      thinOutStretch();
+    }
+  }
+
+  /** Whether so many records with no value for some dataset, ever, hold up the commits. */
+  boolean awaitsValue(long records, boolean groupHasRead) {
+    return !keepsGoing && records >= (groupHasRead ? ENOUGH_WHEN_IDLE : 1);
   }
 
   void bad(String cause) {
     firstCause = bad++ == 0 ? cause : firstCause;
     causeOfStretch = badInStretch++ == 0 ? cause : causeOfStretch;
+  }
+
+  /** The first value shows that the records without one were sound. */
+  private void creditValueless() {
+    othersInStretch += hasHadNoValue() ? valueless : 0;
   }
 
   private void thinOutStretch() {
@@ -76,7 +94,7 @@ final class BadRecordRatio {
     int least = groupHasRead ? FEW : 1;
     return !keepsGoing
         && (hasTurnedBad()
-            || (hasHadNoValue() && valueless >= (groupHasRead ? ENOUGH_WHEN_IDLE : 1))
+            || (hasHadNoValue() && awaitsValue(valueless, groupHasRead))
             || hasTurnedExpired()
             || (isMostlyBad() ? bad >= least : good == 0 && expired >= least));
   }
@@ -113,7 +131,7 @@ final class BadRecordRatio {
                   + " they are that old")
               .formatted(Progress.count(hasTurnedExpired() ? liveExpired : expired, "record")));
     }
-    return failure(bad, good, firstCause);
+    return failure(bad, hasHadNoValue() ? 0 : good + valueless, firstCause);
   }
 
   private static IOException failure(long bad, long good, String firstCause) {
@@ -147,6 +165,6 @@ final class BadRecordRatio {
   }
 
   private boolean isMostlyBad() {
-    return bad >= 9 * (good + expired);
+    return hasHadNoValue() || bad >= 9 * (good + expired + valueless);
   }
 }

@@ -2,6 +2,7 @@ package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.Target;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -15,7 +16,8 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * What a consumer group's offsets say: how much of a topic is in one dataset, or a list of them, of
  * one cluster. So the default group is named after both, and every commit is marked with both and
- * with the ids of the topic and the dataset.
+ * with the ids of the topic and the dataset, with the {@link History} that has the rows, and with
+ * the {@link SeenValues}.
  */
 record Group(String name, String dataset, String cluster) {
   private static final String OWNER_START = "gridfold dataset ";
@@ -26,7 +28,10 @@ record Group(String name, String dataset, String cluster) {
   private static final Pattern MARK =
       Pattern.compile(
           "(?:(?<start>start of )?topic (?<topic>\\S+)(?: owed from (?<owed>\\d{1,18}))? for )?"
-              + "(?:epoch (?<epoch>\\d{1,9}) and )?(?:id (?<id>[\\d,-]+) of |(?<missing>no id of ))?(?<owner>.*)",
+              + "(?:epoch (?<epoch>\\d{1,9}) and )?(?:id (?<id>[\\d,-]+) of |(?<missing>no id of ))?(?<owner>.*?)"
+              + "(?: as of (?<moment>"
+              + History.MOMENT
+              + "))?(?: with values (?<values>\\p{XDigit}+))?",
           Pattern.DOTALL);
 
   static Group byDefault(String dataset, String cluster) {
@@ -38,7 +43,7 @@ record Group(String name, String dataset, String cluster) {
   }
 
   /** It has {@link Position#owedFrom} until the position has reached that. */
-  OffsetAndMetadata mark(Position position, List<Target> targets) {
+  OffsetAndMetadata mark(Position position, Holdings holdings) {
     String topic = (position.isStart() ? "start of topic " : "topic ") + position.topicId();
     LogOffset from = position.owedFrom();
     String epoch = from.epoch().map(number -> "epoch " + number + " and ").orElse("");
@@ -46,10 +51,15 @@ record Group(String name, String dataset, String cluster) {
         from.offset() > position.offset()
             ? " owed from " + from.offset() + " for " + epoch
             : " for ";
-    List<String> ids = targets.stream().map(Group::idOf).toList();
+    List<String> ids = holdings.targets().stream().map(Group::idOf).toList();
     String id =
         ids.stream().allMatch(NO_ID::equals) ? "no id of " : "id " + String.join(",", ids) + " of ";
-    return new OffsetAndMetadata(position.offset(), position.epoch(), topic + owed + id + owner());
+    // An ingest of 0.6.0 takes these for part of the owner, and so refuses what it cannot check.
+    String rest =
+        (holdings.history().reached() instanceof String moment ? " as of " + moment : "")
+            + (holdings.values().proof() instanceof String proof ? " with values " + proof : "");
+    return new OffsetAndMetadata(
+        position.offset(), position.epoch(), topic + owed + id + owner() + rest);
   }
 
   /**
@@ -76,8 +86,9 @@ record Group(String name, String dataset, String cluster) {
         owedFrom);
   }
 
-  void requireOwn(Collection<OffsetAndMetadata> committed, List<Target> targets)
-      throws IOException {
+  void requireOwn(Collection<OffsetAndMetadata> committed, Holdings holdings) throws IOException {
+    List<Target> targets = holdings.targets();
+    var moments = new ArrayList<String>();
     for (OffsetAndMetadata offset : committed) {
       String found = parse(offset).group("owner");
       if (found.startsWith(OWNER_START) && !found.equals(owner())) {
@@ -93,7 +104,14 @@ record Group(String name, String dataset, String cluster) {
           throw deleted();
         }
       }
+      if (parse(offset).group("moment") instanceof String moment) {
+        moments.add(moment);
+      }
+      if (parse(offset).group("values") instanceof String proof) {
+        holdings.values().trust(proof);
+      }
     }
+    holdings.history().require(moments, name);
   }
 
   private static boolean areOf(String list, List<Target> targets) {

@@ -1,12 +1,10 @@
 package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.Progress;
-import io.gridfold.cli.data.Target;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -43,7 +41,7 @@ final class GroupOffsets {
   private final Brokers brokers;
   private final Group group;
   private final OffsetNotes notes;
-  private final List<Target> targets;
+  private final Holdings holdings;
   private final boolean adopts;
   private final Map<TopicPartition, Position> unnamed = new HashMap<>();
   private final Map<TopicPartition, Position> firstStarts = new HashMap<>();
@@ -57,10 +55,9 @@ final class GroupOffsets {
   private final Set<TopicPartition> committedSinceAsked = new HashSet<>();
 
   /** Unless it adopts them, it refuses offsets that name no dataset. */
-  GroupOffsets(
-      Brokers brokers, Group group, OffsetNotes notes, List<Target> targets, boolean adopts) {
+  GroupOffsets(Brokers brokers, Group group, OffsetNotes notes, Holdings holdings, boolean adopts) {
     this.adopts = adopts;
-    this.targets = targets;
+    this.holdings = holdings;
     this.brokers = brokers;
     this.group = group;
     this.notes = notes;
@@ -164,7 +161,7 @@ final class GroupOffsets {
   boolean commit(Consumer<?, ?> consumer, Map<TopicPartition, Position> positions) {
     var marked = new HashMap<TopicPartition, OffsetAndMetadata>();
     positions.forEach(
-        (partition, position) -> marked.put(partition, group.mark(position, targets)));
+        (partition, position) -> marked.put(partition, group.mark(position, holdings)));
     try {
       consumer.commitSync(marked, BROKER_TIMEOUT);
     } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
@@ -180,7 +177,7 @@ final class GroupOffsets {
     refreshes++;
     ids = answer.ids;
     Map<TopicPartition, OffsetAndMetadata> found = answer.found;
-    group.requireOwn(found.values(), targets);
+    group.requireOwn(found.values(), holdings);
     unnamed.clear();
     committed = new HashMap<>();
     found.forEach((partition, offset) -> {

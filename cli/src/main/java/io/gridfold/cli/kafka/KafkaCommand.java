@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +104,18 @@ final class KafkaCommand implements Callable<Integer> {
       description = "Take the sensor from the record's key, as UTF-8.")
   private boolean sensorFromKey;
 
+  @Option(
+      names = "--integer-keys",
+      description = "With --sensor-from-key: the keys are whole numbers of 4 or 8 bytes.")
+  private boolean integerKeys;
+
+  @Option(
+      names = "--may-lack",
+      paramLabel = "DATASET",
+      split = ",",
+      description = "Datasets whose value a record's schema, or the whole feed, need not have.")
+  private Set<String> mayLack = new HashSet<>();
+
   @Spec private CommandSpec spec;
   @Mixin private AvroOptions avro;
   @Mixin private ProtobufOptions protobuf;
@@ -118,10 +132,22 @@ final class KafkaCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "give --sensor or --sensor-from-key, not both");
     }
+    if (integerKeys && !sensorFromKey) {
+      throw new ParameterException(spec.commandLine(), "--integer-keys needs --sensor-from-key");
+    }
+    if (!datasets.containsAll(mayLack)) {
+      throw new ParameterException(spec.commandLine(), "--may-lack takes names from --dataset");
+    }
     BinaryFormat ofAvro = avro.format(format == Encoding.AVRO, Progress::say);
     BinaryFormat ofProtobuf = protobuf.format(format == Encoding.PROTOBUF);
     var form =
-        new RecordForm(datasets, reading, ofAvro != null ? ofAvro : ofProtobuf, sensorFromKey);
+        new RecordForm(
+            datasets,
+            reading,
+            ofAvro != null ? ofAvro : ofProtobuf,
+            sensorFromKey ? new KeySensor(integerKeys) : null,
+            mayLack,
+            keepGoing);
     Duration forever = ChronoUnit.FOREVER.getDuration();
     Properties properties = properties();
     var deadLetters =
@@ -132,7 +158,10 @@ final class KafkaCommand implements Callable<Integer> {
     try (var uploader = Uploader.connect(cluster, Uploader.IN_FLIGHT, forever);
         var store =
             new BatchStore(
-                datasets.stream().map(uploader::target).toList(), form, uploader.cluster())) {
+                Holdings.of(
+                    uploader.cluster(), form, datasets.stream().map(uploader::target).toList()),
+                form,
+                uploader.cluster())) {
       var badRatio = new BadRecordRatio(keepGoing);
       String clusterId =
           uploader
@@ -142,7 +171,7 @@ final class KafkaCommand implements Callable<Integer> {
                   new IOException(
                       "the replies lack the header Gridfold-Cluster. Any proxy must pass it"));
       try {
-        form.check(store.targets());
+        form.check(store.holdings().targets());
       } catch (BadInputException e) {
         throw new IOException(ReadOptions.withFlags(e.reason()), e);
       }
@@ -151,7 +180,7 @@ final class KafkaCommand implements Callable<Integer> {
       new KafkaIngest(
               properties,
               new Group(name.strip(), dataset, clusterId),
-              store.targets(),
+              store.holdings(),
               adoptOffsets,
               sink,
               badRatio)

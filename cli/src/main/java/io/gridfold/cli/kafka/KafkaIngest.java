@@ -1,7 +1,6 @@
 package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.Progress;
-import io.gridfold.cli.data.Target;
 import io.gridfold.cli.kafka.GroupOffsets.TopicMadeAgain;
 import java.io.Closeable;
 import java.io.IOException;
@@ -21,7 +20,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 final class KafkaIngest {
   private final Properties properties;
   private final Group group;
-  private final List<Target> targets;
+  private final Holdings holdings;
   private final boolean adoptsOffsets;
   private final RecordSink sink;
   private final BadRecordRatio badRatio;
@@ -32,12 +31,12 @@ final class KafkaIngest {
   KafkaIngest(
       Properties properties,
       Group group,
-      List<Target> targets,
+      Holdings holdings,
       boolean adoptsOffsets,
       RecordSink sink,
       BadRecordRatio badRatio) {
     this.adoptsOffsets = adoptsOffsets;
-    this.targets = targets;
+    this.holdings = holdings;
     this.properties = properties;
     this.group = group;
     this.sink = sink;
@@ -74,7 +73,7 @@ final class KafkaIngest {
         var routineCalls = new LeaderCalls(properties)) {
       Progress.say("consumer group: " + group.name());
       var notes = new OffsetNotes(notesFolder, group, brokers.clusterId(), topics);
-      var committed = new GroupOffsets(brokers, group, notes, targets, adoptsOffsets);
+      var committed = new GroupOffsets(brokers, group, notes, holdings, adoptsOffsets);
       var logs = new Logs(brokers, calls);
       committed.open(firstStart, logs);
       var compaction = new Compaction(logs, gaps);

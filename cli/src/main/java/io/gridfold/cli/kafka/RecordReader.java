@@ -1,6 +1,7 @@
 package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.binary.BinaryInput;
+import io.gridfold.cli.binary.Origin;
 import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.input.Input;
 import io.gridfold.input.export.ExportStart;
@@ -26,10 +27,10 @@ record RecordReader(InputOptions options, @Nullable BinaryInput binary) {
    * A fault that hides the rest of the record counts as one bad row. So does a record of nothing
    * but lines that are passed over, since a wrong option makes each reading look like that.
    */
-  Parsed read(byte[] value, long nowMillis) {
+  Parsed read(byte[] value, Origin origin, long nowMillis) {
     if (binary != null) {
       try {
-        return binary.parse(value, nowMillis);
+        return binary.parse(value, origin, nowMillis);
       } catch (BadInputException e) {
         return bad(e.reason());
       }
@@ -46,6 +47,11 @@ record RecordReader(InputOptions options, @Nullable BinaryInput binary) {
         "the record has no reading, only lines that --skip covers or that look like titles or comments");
   }
 
+  /** Whether a record's schema has had a field for the value of the dataset at some place. */
+  boolean hasMetValueField(int share) {
+    return binary != null && binary.hasMetValueField(share);
+  }
+
   /** The options are at fault and the record is sound, so the ingest must not get past it. */
   private void requireTagsKept(byte[] value) {
     try {
@@ -56,7 +62,7 @@ record RecordReader(InputOptions options, @Nullable BinaryInput binary) {
     }
   }
 
-  private Parsed bad(String cause) {
+  Parsed bad(String cause) {
     return bad(new Parsed.BadRow(1, cause));
   }
 

@@ -24,7 +24,11 @@ final class RecordSink {
   /** So many records with no value for a dataset are no chance. */
   private static final int VALUELESS_RECORDS = 10_000;
 
+  /** The records that wait for a first value may fill this share of the heap. */
+  private static final int HEAP_PER_HELD = 8;
+
   private final BatchStore store;
+  private final SeenValues seen;
   private final ValueCounts values;
   private final DeadLetters deadLetters;
   private final BadRecordRatio badRatio;
@@ -32,6 +36,8 @@ final class RecordSink {
 
   private final long startMillis = System.currentTimeMillis();
   private long batchBytes;
+  private int heldRecords;
+  private long heldBytes;
   private long stored;
   private long expired;
   private long erased;
@@ -44,6 +50,7 @@ final class RecordSink {
 
   RecordSink(BatchStore store, DeadLetters deadLetters, BadRecordRatio badRatio) {
     this.store = store;
+    seen = store.holdings().values();
     values = new ValueCounts(store.form().datasets());
     this.deadLetters = deadLetters;
     this.badRatio = badRatio;
@@ -53,10 +60,7 @@ final class RecordSink {
   void add(ConsumerRecords<byte[], byte[]> polled) {
     for (ConsumerRecord<byte[], byte[]> record : polled) {
       records++;
-      batchBytes +=
-          RECORD_BYTES
-              + Math.max(0, record.serializedValueSize())
-              + Math.max(0, record.serializedKeySize());
+      batchBytes += bytesOf(record);
       if (record.value() != null) {
         unread.add(record);
       }
@@ -72,13 +76,53 @@ final class RecordSink {
     return batchBytes >= BATCH_BYTES;
   }
 
-  /** Returns once the cluster has acknowledged the good rows. */
-  void flush() {
+  private static long bytesOf(ConsumerRecord<?, ?> record) {
+    return (long) RECORD_BYTES
+        + Math.max(0, record.serializedValueSize())
+        + Math.max(0, record.serializedKeySize());
+  }
+
+  /** Returns once the cluster has acknowledged the good rows, unless it {@link #holdsRecords}. */
+  void flush() throws IOException {
+    long added = batchBytes;
     batchBytes = 0;
-    if (unread.isEmpty()) {
+    if (seen.mayGiveFalseZeros() && heldRecords < unread.size()) {
+      store.preview(unread.subList(heldRecords, unread.size()));
+    }
+    // A misspelt name would give zeros, which no later run could correct.
+    if (seen.mayGiveFalseZeros() && seen.doubtedRecords() > 0) {
+      if (heldRecords == 0 && !unread.isEmpty()) {
+        Progress.say("nothing is stored until a record has a value for " + seen.doubted());
+      }
+      heldRecords = unread.size();
+      heldBytes += added;
+      if (heldBytes > Runtime.getRuntime().maxMemory() / HEAP_PER_HELD) {
+        throw seen.failure();
+      }
       return;
     }
-    BatchStore.Stored batch = store.store(unread);
+    for (int from = 0, until = 0; from < unread.size(); from = until) {
+      for (long bytes = 0; until < unread.size() && bytes < 2L * BATCH_BYTES; until++) {
+        bytes += bytesOf(unread.get(until));
+      }
+      store(unread.subList(from, until));
+    }
+    unread.clear();
+    heldRecords = 0;
+    heldBytes = 0;
+  }
+
+  /** Whether it keeps records unstored until one has a value. None may be committed then. */
+  boolean holdsRecords() {
+    return heldRecords > 0;
+  }
+
+  SeenValues seen() {
+    return seen;
+  }
+
+  private void store(List<ConsumerRecord<byte[], byte[]>> taken) {
+    BatchStore.Stored batch = store.store(taken);
     List<RecordWriter.Outcome> outcomes = batch.outcomes();
     long storedNow = outcomes.stream().mapToLong(RecordWriter.Outcome::stored).sum();
     stored += storedNow;
@@ -86,7 +130,7 @@ final class RecordSink {
     erased += erasedNow;
     expired += outcomes.stream().mapToLong(RecordWriter.Outcome::expired).sum();
     int[] rows = new int[outcomes.size()];
-    for (int at = 0; at < unread.size(); at++) {
+    for (int at = 0; at < taken.size(); at++) {
       Parsed parsed = batch.records().get(at);
       var refusals = new ArrayList<String>(0);
       for (int share = 0; share < rows.length; share++) {
@@ -96,9 +140,8 @@ final class RecordSink {
       }
       passedOver += parsed.passedOver();
       countValues(parsed);
-      count(unread.get(at), parsed, refusals, storedNow + erasedNow == 0);
+      count(taken.get(at), parsed, refusals, storedNow + erasedNow == 0);
     }
-    unread.clear();
   }
 
   /** Returns once the bad records so far are on disk. */
@@ -157,15 +200,18 @@ final class RecordSink {
         badRatio.good();
       }
     }
-    if (badRows == 0) {
-      if (goodRows == 0 && parsed.goodRows() > 0) {
-        badRatio.valueless();
-      }
+    if (badRows == 0 && goodRows == 0 && parsed.goodRows() > 0) {
+      badRatio.valueless();
+    }
+    // An event of another kind has no bad row, but is kept too.
+    if (parsed.errors().isEmpty() && refusals.isEmpty()) {
       return;
     }
     String cause =
         ReadOptions.withFlags(
-                parsed.rejected() > 0 ? parsed.errors().getFirst().message() : refusals.getFirst())
+                parsed.errors().isEmpty()
+                    ? refusals.getFirst()
+                    : parsed.errors().getFirst().message())
             // The option would take the first reading of each record that has no title.
             .replace(
                 "if it is a title, give",

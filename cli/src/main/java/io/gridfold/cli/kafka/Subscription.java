@@ -63,7 +63,8 @@ record Subscription(
       }
       sink.flush();
       last |= stopping.getAsBoolean();
-      if (!badRatio.isNearlyAll(group.hasRead())) {
+      boolean isNearlyAll = badRatio.isNearlyAll(group.hasRead());
+      if (!isNearlyAll && !awaitsValue()) {
         sink.keepBadRecords();
         // Members that run to the end wait for each other's commits.
         boolean waits = badRatio.mayBeTurning() && !last && end == null;
@@ -71,10 +72,11 @@ record Subscription(
           offsets.commit();
         }
         last &= stopping.getAsBoolean() || offsets.isAllCommitted();
-      } else if (last
-          || badRatio.isSettled(idle && hasCaughtUp(consumer))
-          || (sink.unkeptBytes() > MAX_UNKEPT_BYTES && !badRatio.hasWorked() && !group.hasRead())) {
+      } else if (isNearlyAll && (last || isSettled(idle && hasCaughtUp(consumer)))) {
         throw badRatio.failure();
+      } else if (!isNearlyAll && (last || (end != null && idle && isSpent(consumer)))) {
+        sink.keepBadRecords();
+        throw sink.seen().failure();
       } else if (sink.unkeptBytes() > MAX_UNKEPT_BYTES) {
         sink.keepBadRecords();
       }
@@ -87,6 +89,16 @@ record Subscription(
         patiently(() -> refresh(refresh));
       }
     }
+  }
+
+  private boolean awaitsValue() {
+    return sink.holdsRecords()
+        || badRatio.awaitsValue(sink.seen().doubtedRecords(), group.hasRead());
+  }
+
+  private boolean isSettled(boolean hasCaughtUp) {
+    return badRatio.isSettled(hasCaughtUp)
+        || (sink.unkeptBytes() > MAX_UNKEPT_BYTES && !badRatio.hasWorked() && !group.hasRead());
   }
 
   private void refresh(Errand<GroupOffsets.Answer> errand) throws IOException, TopicMadeAgain {
@@ -117,6 +129,11 @@ record Subscription(
       throws IOException, TopicMadeAgain {
     var reached = new boolean[1];
     return patiently(() -> reached[0] = end.isReached(consumer)) && reached[0];
+  }
+
+  /** Members that all waited for a value would never see each other's commits. */
+  private static boolean isSpent(Consumer<byte[], byte[]> consumer) {
+    return !consumer.assignment().isEmpty() && hasCaughtUp(consumer);
   }
 
   /** An empty poll may as well come from a slow link or a broker that is away. */

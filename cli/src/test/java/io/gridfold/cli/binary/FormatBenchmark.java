@@ -68,8 +68,11 @@ final class FormatBenchmark {
     cases.put(
         "JSON records",
         () -> sum(json, one -> Input.parse(InputFormat.NDJSON, cars, one, NOW).rows().size()));
-    cases.put("Avro records", () -> sum(avro, one -> ofAvro.parse(one, NOW).rows().size()));
-    cases.put("Protobuf records", () -> sum(protobuf, one -> ofCars.parse(one, NOW).rows().size()));
+    cases.put(
+        "Avro records", () -> sum(avro, one -> ofAvro.parse(one, Origin.NONE, NOW).rows().size()));
+    cases.put(
+        "Protobuf records",
+        () -> sum(protobuf, one -> ofCars.parse(one, Origin.NONE, NOW).rows().size()));
     cases.put(
         "JSON file",
         () -> {

@@ -1,6 +1,7 @@
 package io.gridfold.cli.binary;
 
 import static io.gridfold.cli.binary.Records.assertBad;
+import static io.gridfold.cli.binary.Records.assertStops;
 import static io.gridfold.cli.binary.Records.hex;
 import static io.gridfold.cli.binary.Records.joined;
 import static io.gridfold.cli.binary.Records.named;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,12 +107,25 @@ class ProtobufTest {
     byte[] car = named("protobuf-car");
     assertEquals(READING, read(of("Car"), CAR, joined(hex("000000000700"), car)));
     assertEquals(READING, read(of("Car"), CAR, joined(hex("00000000070200"), car)));
-    assertBad("[1], not [0]", read(of("Car"), CAR, joined(hex("00000000070202"), car)));
+    assertStops("[1], not [0]", read(of("Car"), CAR, joined(hex("00000000070202"), car)));
     byte[] report = named("protobuf-report");
     assertTrue(read(of("Report"), REPORT, joined(hex("00000000070202"), report)).endsWith("-300"));
-    assertBad(
+    assertStops(
         "[1, 0], not [1]", read(of("Report"), REPORT, joined(hex("0000000007040200"), report)));
     assertBad("not one fleet.Car", read(of("Car"), CAR, hex("0000")));
+  }
+
+  @Test
+  void anotherMessageIsBadIfItsBytesOrTheOptionsShowThat() throws IOException {
+    assertBad(
+        "[1], not [0]",
+        read(of("Car"), CAR, joined(hex("00000000070202"), named("protobuf-report"))));
+    var moved =
+        BinaryFormat.protobuf(Records.file("fleet.desc"), "fleet.Car", Map.of(7, List.of(1)));
+    byte[] car = named("protobuf-car");
+    assertEquals(READING, read(moved, CAR, joined(hex("00000000070202"), car)));
+    assertBad("[0], not [1]", read(moved, CAR, joined(hex("000000000700"), car)));
+    assertEquals(READING, read(moved, CAR, joined(hex("000000000600"), car)));
   }
 
   @Test

@@ -72,20 +72,31 @@ public final class Records {
 
   /** Its readings as an export has them, and then "bad: " and each cause. */
   static String read(BinaryFormat format, String parameters, Tags tags, byte[] record) {
+    return read(format, parameters, tags, record, Origin.NONE);
+  }
+
+  static String read(
+      BinaryFormat format, String parameters, Tags tags, byte[] record, Origin origin) {
     InputOptions options = options(parameters, tags);
     format.check(options);
     try {
-      Parsed parsed = format.input(options).parse(record, NOW_MILLIS);
+      Parsed parsed = format.input(options).parse(record, origin, NOW_MILLIS);
       var text = new StringBuilder(new String(CsvExport.page(parsed.rows(), tags), UTF_8));
       parsed.errors().forEach(error -> text.append("bad: ").append(error.message()).append('\n'));
       return text.toString().strip();
     } catch (BadInputException e) {
       return "bad: " + e.reason();
+    } catch (SoundRecordException e) {
+      return "stop: " + e.reason();
     }
   }
 
   static String read(BinaryFormat format, String parameters, byte[] record) {
     return read(format, parameters, Tags.NONE, record);
+  }
+
+  static void assertStops(String words, String read) {
+    assertTrue(read.startsWith("stop: ") && read.contains(words), read);
   }
 
   static void assertBad(String words, String read) {

@@ -25,6 +25,9 @@ public final class RegistryStub implements AutoCloseable {
   /** What it answers in place of anything else, or 0. */
   public volatile int status;
 
+  /** What it says with any status but 200. */
+  public volatile String refusal = "{\"error_code\":40403}";
+
   /** The header that a request needs, if any. */
   public volatile String authorization;
 
@@ -49,6 +52,7 @@ public final class RegistryStub implements AutoCloseable {
     return new RegistryStub(server);
   }
 
+  /** A path with no query stands for any. */
   public void put(String path, Map<String, ?> reply) {
     replies.put(path, reply);
   }
@@ -64,12 +68,14 @@ public final class RegistryStub implements AutoCloseable {
       boolean allowed =
           authorization == null
               || authorization.equals(exchange.getRequestHeaders().getFirst("Authorization"));
-      int code = status != 0 ? status : !allowed ? 401 : replies.containsKey(path) ? 200 : 404;
+      var reply =
+          replies.getOrDefault(path + "?" + exchange.getRequestURI().getQuery(), replies.get(path));
+      int code = status != 0 ? status : !allowed ? 401 : reply != null ? 200 : 404;
       asked.add(path);
       byte[] body =
           code == 200 && status == 0
-              ? JsonMapper.shared().writeValueAsBytes(replies.get(path))
-              : "{\"error_code\":40403}".getBytes(UTF_8);
+              ? JsonMapper.shared().writeValueAsBytes(reply)
+              : refusal.getBytes(UTF_8);
       exchange.sendResponseHeaders(code, body.length);
       exchange.getResponseBody().write(body);
     }

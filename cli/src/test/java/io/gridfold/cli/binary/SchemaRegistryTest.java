@@ -1,6 +1,7 @@
 package io.gridfold.cli.binary;
 
 import static io.gridfold.cli.binary.Records.assertBad;
+import static io.gridfold.cli.binary.Records.assertStops;
 import static io.gridfold.cli.binary.Records.hex;
 import static io.gridfold.cli.binary.Records.named;
 import static io.gridfold.cli.binary.Records.read;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaRegistryTest {
   private static final String CAR = "sensor=vin time=ts value=speed";
+  private static final String AT = CAR + " lat=at.lat lon=at.lon";
   private static final String READING = "a,2026-01-05T08:00:00.000Z,52.52,13.405,47.5";
   private static final byte[] RECORD =
       hex("0000000007026180b0dcd2f1667b145242e17a5641020000000000c04740");
@@ -56,7 +59,8 @@ class SchemaRegistryTest {
     BinaryInput batch = format.input(Records.options(CAR, Tags.NONE));
     byte[] record = withId(8, named("avro-car"));
     for (int n = 0; n < 3; n++) {
-      assertThrows(BadInputException.class, () -> batch.parse(record, Records.NOW_MILLIS));
+      assertThrows(
+          BadInputException.class, () -> batch.parse(record, Origin.NONE, Records.NOW_MILLIS));
     }
     assertEquals(1, stub.asked.size());
     stub.put("/schemas/ids/8", Map.of("schema", Files.readString(Records.file("car.avsc"))));
@@ -64,13 +68,14 @@ class SchemaRegistryTest {
   }
 
   @Test
-  void aValueThatASchemaLacksIsMissingButNeverZero() throws IOException {
+  void aValueThatASchemaLacksIsNeitherMissingNorZero() throws IOException {
     String renamed = Files.readString(Records.file("car.avsc")).replace("speed", "kmh");
     stub.put("/schemas/ids/8", Map.of("schema", renamed));
     BinaryFormat format = format(null, _ -> {});
     byte[] record = withId(8, named("avro-car"));
     assertBad("no field \"speed\"", read(format, CAR + " missing=zero", record));
-    assertEquals("", read(format, CAR + " missing=skip", record));
+    assertBad("no field \"speed\"", read(format, CAR + " missing=skip", record));
+    assertEquals("", read(format, CAR + " missing=skip", withId(7, named("avro-null"))));
     assertTrue(read(format, CAR + " missing=zero", withId(7, named("avro-null"))).endsWith(",0"));
   }
 
@@ -104,9 +109,93 @@ class SchemaRegistryTest {
   @Test
   void aSchemaThatIsNotAvroMakesItsRecordsBad() throws IOException {
     stub.put("/schemas/ids/1", Map.of("schema", "message A {}", "schemaType", "PROTOBUF"));
-    stub.put("/schemas/ids/2", Map.of("schema", "\"Nothing\""));
     assertBad("PROTOBUF", read(format(null, _ -> {}), CAR, withId(1, new byte[0])));
-    assertBad("no schema of Avro", read(format(null, _ -> {}), CAR, withId(2, new byte[0])));
+  }
+
+  @Test
+  void aSchemaThatCannotBeReadIsNoFaultOfItsRecords() throws IOException {
+    stub.put("/schemas/ids/2", Map.of("schema", "\"Nothing\""));
+    assertStops("no schema of Avro", read(format(null, _ -> {}), CAR, withId(2, new byte[0])));
+    stub.put("/schemas/ids/3", Map.of("schema", "\"At\"", "references", List.of(at("gone", 1))));
+    assertStops("/subjects/gone/", read(format(null, _ -> {}), CAR, withId(3, new byte[0])));
+  }
+
+  @Test
+  void anOlderSchemaMayLackAnOptionalTag() throws IOException {
+    String options = CAR + " missing=zero tag.kind=class?";
+    assertEquals(READING + ",", read(format(null, _ -> {}), options, Records.KINDS, RECORD));
+  }
+
+  @Test
+  void aSchemaAndItsRetiredReferencesAreSoughtInTheirTopicsContext() throws IOException {
+    stub.put("/subjects/place/versions/1", Map.of("schema", place("lat:double lon:double")));
+    stub.put(
+        "/subjects/:.depot:place/versions/1?deleted=true",
+        Map.of("schema", place("lon:double lat:double")));
+    stub.put(
+        "/schemas/ids/7?subject=buses-value",
+        Map.of(
+            "subject",
+            ":.depot:buses-value",
+            "schema",
+            Written.schema("vin:string ts:long at:At speed:double"),
+            "references",
+            List.of(at("place", 1))));
+    BinaryFormat format = format(null, _ -> {});
+    assertEquals(READING, read(format, CAR, Tags.NONE, RECORD, new Origin("cars", 0)));
+    byte[] bus = withId(7, Written.avro("a", Records.NOW_MILLIS, 13.405, 52.52, 47.5));
+    assertEquals(READING, read(format, AT, Tags.NONE, bus, new Origin("buses", 0)));
+  }
+
+  @Test
+  void ofTwoVersionsOfATypeTheFirstThatIsMetCounts() throws IOException {
+    stub.put("/subjects/place/versions/1", Map.of("schema", place("lat:double")));
+    stub.put("/subjects/place/versions/2", Map.of("schema", place("lat:double lon:double")));
+    stub.put(
+        "/subjects/trip/versions/1",
+        Map.of(
+            "schema", record("Trip", field("start", "At")), "references", List.of(at("place", 1))));
+    stub.put(
+        "/schemas/ids/9",
+        Map.of(
+            "schema",
+            Written.schema("vin:string ts:long at:At trip:Trip speed:double"),
+            "references",
+            List.of(at("place", 2), Map.of("name", "Trip", "subject", "trip", "version", 1))));
+    byte[] car = withId(9, Written.avro("a", Records.NOW_MILLIS, 52.52, 13.405, 1.0, 2.0, 47.5));
+    assertEquals(READING, read(format(null, _ -> {}), AT, car));
+  }
+
+  @Test
+  void aRegistryThatIsBehindIsOutwaited() throws IOException {
+    var car = Map.of("schema", Files.readString(Records.file("car.avsc")));
+    BinaryFormat format = format(null, Duration.ofHours(1), _ -> stub.put("/schemas/ids/8", car));
+    assertEquals(READING, read(format, CAR, withId(8, named("avro-car"))));
+  }
+
+  @Test
+  void anIdThatItHasWaitedForInVainHoldsUpNoLaterRecord() throws IOException {
+    var notices = new ArrayList<String>();
+    BinaryFormat format = format(null, Duration.ofSeconds(3), notices::add);
+    assertBad("does not know", read(format, CAR, withId(8, named("avro-car"))));
+    notices.clear();
+    assertBad("does not know", read(format, CAR, withId(8, named("avro-car"))));
+    assertEquals(List.of(), notices);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<html>404 Not Found</html>", "", "{\"message\":\"no Route matched\"}"})
+  void aProxys404IsOutwaited(String page) throws IOException {
+    stub.status = 404;
+    stub.refusal = page;
+    assertEquals(READING, read(format(null, _ -> stub.status = 0), CAR, RECORD));
+  }
+
+  @Test
+  void aPathThatTheRegistryDoesNotServeIsNoFaultOfTheRecord() {
+    stub.status = 404;
+    stub.refusal = "{\"error_code\":404}";
+    assertThrows(IllegalStateException.class, () -> read(format(null, _ -> {}), CAR, RECORD));
   }
 
   @ParameterizedTest
@@ -173,8 +262,21 @@ class SchemaRegistryTest {
   }
 
   private BinaryFormat format(Path credentials, Consumer<String> notices) throws IOException {
+    return format(credentials, Duration.ZERO, notices);
+  }
+
+  private BinaryFormat format(Path credentials, Duration mostLag, Consumer<String> notices)
+      throws IOException {
     return BinaryFormat.avro(
-        new SchemaRegistry(new RegistryCalls(stub.url(), credentials, null, notices)));
+        new SchemaRegistry(new RegistryCalls(stub.url(), credentials, null, notices), mostLag));
+  }
+
+  private static Map<String, ?> at(String subject, int version) {
+    return Map.of("name", "At", "subject", subject, "version", version);
+  }
+
+  private static String place(String fields) {
+    return Written.schema(fields).replace("\"R\"", "\"At\"");
   }
 
   private static String record(String name, String fields) {

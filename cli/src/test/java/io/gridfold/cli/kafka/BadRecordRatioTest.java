@@ -1,5 +1,6 @@
 package io.gridfold.cli.kafka;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -26,6 +27,20 @@ class BadRecordRatioTest {
     add(1_000_000, 900);
     add(101, 99);
     assertFalse(ratio.isNearlyAll(true));
+  }
+
+  @Test
+  void soundRecordsWithoutARareValueOutweighSomeJunk() {
+    for (int record = 1; record <= 40_000; record++) {
+      if (record % 2000 == 0) {
+        ratio.good();
+      } else if (record % 100 == 99) {
+        ratio.bad("junk");
+      } else {
+        ratio.valueless();
+      }
+      assertEquals(record < 2000, ratio.isNearlyAll(false), "at " + record);
+    }
   }
 
   private void add(int good, int bad) {

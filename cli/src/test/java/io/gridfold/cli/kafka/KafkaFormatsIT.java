@@ -186,12 +186,18 @@ class KafkaFormatsIT extends KafkaFixture {
   }
 
   @Test
-  void aDatasetThatGetsNoValueIsWarnedOfAndMayBeMadeLater() throws Exception {
+  void aDatasetThatGetsNoValueHoldsTheOffsetsAndMayBeMadeLater() throws Exception {
     createTopic("sparse");
     send("sparse", 0, 10_000);
     ProcessBuilder ingest = ofList("sparse", "often,seldom", "--value=value,rare");
     Gridfold.Result first = Gridfold.run(ingest, "");
-    first.succeeded();
+    assertFails("no record has had a value for seldom", first);
+    assertEquals(0, committed(group("often,seldom")));
+    Samples.assertHolds(10_000, live, 0, "often");
+    ProcessBuilder allowed = ofList("sparse", "often,seldom", "--value=value,rare");
+    allowed.command().add("--may-lack=seldom");
+    Gridfold.run(allowed, "").succeeded();
+    assertEquals(10_000, committed(group("often,seldom")));
     assertTrue(first.err().contains("10,000 records, no row had a value for seldom"), first.err());
     send("sparse", List.of(Samples.json(1).replace("}", ",\"rare\":7}").getBytes(UTF_8)));
     Gridfold.run(ingest, "").succeeded();

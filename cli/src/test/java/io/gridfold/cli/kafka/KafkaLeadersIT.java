@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import io.gridfold.cli.data.Declaration;
 import io.gridfold.cli.data.Target;
 import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.input.row.InputOptions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -49,7 +51,14 @@ class KafkaLeadersIT extends KafkaFixture {
       var notes = new OffsetNotes(dir, group, brokers.clusterId(), topics);
       var committed =
           new GroupOffsets(
-              brokers, group, notes, List.of(new Target("any", () -> Declaration.MISSING)), false);
+              brokers,
+              group,
+              notes,
+              new Holdings(
+                  List.of(new Target("any", () -> Declaration.MISSING)),
+                  new History(_ -> Optional.empty()),
+                  new SeenValues(InputOptions.DEFAULTS, Set.of())),
+              false);
       var logs = new Logs(brokers, calls);
       committed.open(new FirstStart("earliest"), logs);
       var gaps = new Gaps();

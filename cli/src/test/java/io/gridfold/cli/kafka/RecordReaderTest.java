@@ -3,6 +3,7 @@ package io.gridfold.cli.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.gridfold.cli.binary.Origin;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
 import java.util.Map;
@@ -26,6 +27,6 @@ class RecordReaderTest {
 
   private static Parsed read(String value) {
     return new RecordReader(InputOptions.of(Map.of("on_error", "skip")), null)
-        .read(value.getBytes(UTF_8), NOW_MILLIS);
+        .read(value.getBytes(UTF_8), new Origin("cars", NOW_MILLIS), NOW_MILLIS);
   }
 }

@@ -1,0 +1,136 @@
+package io.gridfold.cli.binary;
+
+import static io.gridfold.cli.binary.Records.assertBad;
+import static io.gridfold.cli.binary.Records.read;
+import static io.gridfold.cli.binary.Written.avro;
+import static io.gridfold.cli.binary.Written.message;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.input.text.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A field's type and its whole path decide how it is read. */
+class TypedFieldsTest {
+  private static final long TIME = Records.NOW_MILLIS;
+  private static final String START = "a,2026-01-05T08:00:00.000Z,";
+  private static final String BY_XY = "lat=position.y lon=position.x value=velocity.x";
+  private static final String[] XY = {
+    "Car sensor:string time:int64 position:Vector velocity:Vector", "Vector x:double y:double"
+  };
+
+  @TempDir Path dir;
+
+  @Test
+  void aStoppedCarIsZeroThoughItsVelocityHasThePositionsType() throws IOException {
+    byte[] stopped = message("a", TIME, message(13.4, 52.5), message());
+    assertEquals(START + "52.5,13.4,0", read(protobuf(XY), BY_XY, stopped));
+    assertEquals(START + "52.5,13.4,0", read(protobuf(XY), BY_XY + " missing=skip", stopped));
+    assertBad("unset", read(protobuf(XY), BY_XY, message("a", TIME, message(), message(3.0))));
+  }
+
+  @Test
+  void aPositionInTwoMessagesNeedsOneOfItsNumbersInEachRow() throws IOException {
+    BinaryFormat format =
+        protobuf(
+            "Feed cars:Car[]",
+            "Car sensor:string time:int64 lat:Angle lon:Angle value:double",
+            "Angle deg:double");
+    byte[] feed =
+        Records.joined(
+            message((Object) message("a", TIME, message(51.5), message(), 1.0)),
+            message((Object) message("a", TIME, message(), message(9.0), 2.0)),
+            message((Object) message("a", TIME, message(), message(), 3.0)));
+    String read = read(format, "rows=cars lat=lat.deg lon=lon.deg", feed);
+    assertTrue(read.startsWith(START + "51.5,0,1\n" + START + "0,9,2\nbad: "), read);
+  }
+
+  @Test
+  void aDoubleIsASensorOnlyWhileItCannotHaveBeenRounded() throws IOException {
+    BinaryFormat format = ofAvro("sensor", "\"double\"");
+    assertBad("sensor must be", read(format, "", avro(8.944500102198305e18, TIME, 1.0, 2.0, 3.0)));
+    String read = read(format, "", avro(352094081234567.0, TIME, 1.0, 2.0, 3.0));
+    assertTrue(read.startsWith("352094081234567,"), read);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "timestamp-micros,1767600000000",
+    "timestamp-millis,1767600000",
+    "timestamp-millis,0",
+    "local-timestamp-nanos,1767600000000000"
+  })
+  void aTimestampIn1970IsInAWrongUnit(String type, long number) throws IOException {
+    BinaryFormat format = ofAvro("time", "{\"type\":\"long\",\"logicalType\":\"" + type + "\"}");
+    byte[] record = avro("a", number, 1.0, 2.0, 3.0);
+    assertBad("early_times=allow", read(format, "tz=UTC", record));
+    assertTrue(read(format, "tz=UTC early_times=allow", record).startsWith("a,1970-01-"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Timestamp,1", "MicroTimestamp,1000", "NanoTimestamp,1000000"})
+  void debeziumsTimestampsAreLocal(String type, long perMilli) throws IOException {
+    BinaryFormat format =
+        ofAvro("time", "{\"type\":\"long\",\"connect.name\":\"io.debezium.time." + type + "\"}");
+    byte[] nineOnTheClock = avro("a", (TIME + 3_600_000) * perMilli, 1.0, 2.0, 3.0);
+    assertEquals(START + "1,2,3", read(format, "tz=Europe/Berlin", nineOnTheClock));
+    assertBad("has no zone", read(format, "", nineOnTheClock));
+  }
+
+  @Test
+  void debeziumsNumericIsOneDecimal() throws IOException {
+    BinaryFormat format =
+        ofAvro(
+            "value",
+            """
+            {"type": "record", "name": "io.debezium.data.VariableScaleDecimal", "fields": [
+              {"name": "scale", "type": "int"}, {"name": "value", "type": "bytes"}]}
+            """);
+    byte[] record = avro("a", TIME, 1.0, 2.0, 1L, new byte[] {49});
+    assertEquals(START + "1,2,4.9", read(format, "", record));
+    assertThrows(BadInputException.class, () -> read(format, "value=value.value", record));
+  }
+
+  @Test
+  void aDecimalWithNoPrecisionIsNoText() throws IOException {
+    BinaryFormat format =
+        ofAvro("value", "{\"type\":\"bytes\",\"logicalType\":\"decimal\",\"scale\":1}");
+    assertEquals(START + "1,2,5.3", read(format, "", avro("a", TIME, 1.0, 2.0, new byte[] {53})));
+  }
+
+  @Test
+  void aNaNIsAMissingValue() throws IOException {
+    BinaryFormat format = ofAvro("value", "\"double\"");
+    byte[] record = avro("a", TIME, 1.0, 2.0, Double.NaN);
+    assertEquals("", read(format, "missing=skip", record));
+    assertEquals(START + "1,2,0", read(format, "missing=zero", record));
+  }
+
+  @Test
+  void aFieldGoesByItsAliasToo() throws IOException {
+    BinaryFormat format = ofAvro("value", "\"double\",\"aliases\":[\"speed\",\"lat\"]");
+    byte[] record = avro("a", TIME, 1.0, 2.0, 3.0);
+    assertEquals(START + "1,2,3", read(format, "value=speed missing=skip", record));
+    assertEquals(START + "1,2,3", read(format, "", record));
+  }
+
+  /** The five fields, of which one has another type. */
+  private BinaryFormat ofAvro(String field, String type) throws IOException {
+    String schema =
+        Written.schema("sensor:string time:long lat:double lon:double value:double")
+            .replaceFirst("(\"" + field + "\",\"type\":)\"\\w+\"", "$1" + type);
+    return BinaryFormat.avro(Files.writeString(dir.resolve("a.avsc"), schema));
+  }
+
+  private BinaryFormat protobuf(String... messages) throws IOException {
+    Path file = Files.write(dir.resolve("a.desc"), Written.descriptor(messages));
+    return BinaryFormat.protobuf(file, messages[0].split(" ", -1)[0]);
+  }
+}
