@@ -32,6 +32,12 @@ public record Erasure(
         "the erasure " + name + " exists with another rule; choose another id");
   }
 
+  public static Refusal lifted(String name) {
+    return new Refusal(
+        Refusal.Reason.INVALID,
+        "the erasure " + name + " was lifted, and erases nothing more; choose another id");
+  }
+
   /** Reads what {@link #text} gave. */
   public static Erasure parse(String text) {
     String[] words = text.split(" ", -1);

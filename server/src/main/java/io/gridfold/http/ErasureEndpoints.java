@@ -43,7 +43,10 @@ record ErasureEndpoints(Service service, AdminEndpoints admin) {
                     rule -> put(exchange, dataset, id, rule))));
   }
 
-  /** A repeat is answered whatever its admin cut, and changes nothing. */
+  /**
+   * A repeat is answered whatever its admin cut, and changes nothing. It succeeds only while the
+   * rule stands.
+   */
   private void put(Exchange exchange, String dataset, String id, ErasureRule rule) {
     withAll(
         exchange,
@@ -52,6 +55,9 @@ record ErasureEndpoints(Service service, AdminEndpoints admin) {
           if (find(all, id).orElse(null) instanceof Erasure known) {
             if (!known.rule().equals(rule)) {
               throw Erasure.taken(id);
+            }
+            if (known.liftedCut() > 0) {
+              throw Erasure.lifted(id);
             }
             exchange.replyJson(Json.object(out -> writeState(known, out)));
             return;

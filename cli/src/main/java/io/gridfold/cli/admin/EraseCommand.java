@@ -1,27 +1,32 @@
 package io.gridfold.cli.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.gridfold.api.Erasure;
 import io.gridfold.cli.data.ClusterOptions;
 import io.gridfold.cli.data.Confirmation;
 import io.gridfold.cli.data.Persistence;
 import io.gridfold.cli.data.Progress;
+import io.gridfold.cli.text.TextFile;
 import io.gridfold.client.ErasureState;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
-import java.io.BufferedReader;
+import io.gridfold.http.text.HttpError;
+import io.gridfold.http.text.QueryTimes;
+import io.gridfold.input.text.BadInputException;
+import io.gridfold.input.text.SensorText;
+import io.gridfold.input.text.Times;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,8 +41,7 @@ public final class EraseCommand implements Callable<Integer> {
   private static final long POLL_MILLIS = 500;
   private static final Duration RETRY_FOR = Duration.ofSeconds(30);
 
-  /** Each sensor takes an export to count. */
-  private static final int MOST_COUNTED_SENSORS = 100;
+  private static final int MOST_NAMED_SENSORS = 20;
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private Confirmation confirmation = new Confirmation();
@@ -55,7 +59,10 @@ public final class EraseCommand implements Callable<Integer> {
   @Option(names = "--sensor", paramLabel = "ID", description = "Repeat it for more. Default: all.")
   private List<String> sensors = new ArrayList<>();
 
-  @Option(names = "--sensors-file", paramLabel = "FILE", description = "More, one on each line.")
+  @Option(
+      names = "--sensors-file",
+      paramLabel = "FILE",
+      description = "More, one on each line. Blanks and quotes count.")
   private @Nullable Path sensorsFile;
 
   @Option(names = "--wait", description = "Return only once it is done.")
@@ -96,7 +103,8 @@ public final class EraseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<String> chosen = sensors();
+    List<String> listed = sensorsFile == null ? List.of() : idsIn(sensorsFile);
+    List<String> chosen = Stream.concat(sensors.stream(), listed.stream()).distinct().toList();
     boolean hasRule = !rule.isEmpty() || !chosen.isEmpty();
     if ((id == null && (hasRule || lifts || waits)) || (hasRule && lifts)) {
       throw new IllegalArgumentException("give an id, and then either a rule or --lift");
@@ -120,56 +128,106 @@ public final class EraseCommand implements Callable<Integer> {
     return 0;
   }
 
-  private List<String> sensors() throws IOException {
-    var all = new ArrayList<>(sensors);
-    if (sensorsFile != null) {
-      List<String> listed =
-          Files.readString(sensorsFile)
-              .replace("\uFEFF", "")
-              .lines()
-              .map(String::strip)
-              .filter(line -> !line.isEmpty())
-              .toList();
-      if (listed.isEmpty()) {
-        throw new IllegalArgumentException(sensorsFile + " names no sensor");
+  /** A repeat must name the same rule, so no time may depend on the present. */
+  private static long millis(String option, String time) {
+    try {
+      if (!time.startsWith("now")) {
+        return QueryTimes.instant(option, time, 0, null);
       }
-      all.addAll(listed);
+    } catch (HttpError | BadInputException _) {
+      // Its message would advise what only a query takes.
     }
-    return all.stream().distinct().toList();
+    throw new IllegalArgumentException(
+        "%s must be a time such as 2027-01-31T00:00:00Z, or epoch milliseconds, but got '%s'"
+            .formatted(option, time));
+  }
+
+  private static List<String> idsIn(Path file) throws IOException {
+    List<String> ids = TextFile.read(file).lines().filter(line -> !line.isBlank()).toList();
+    if (ids.isEmpty()) {
+      throw new IllegalArgumentException(file + " names no sensor");
+    }
+    return ids;
   }
 
   private ErasureState erase(Gridfold client, String name, List<String> chosen) throws IOException {
     var readings = new Query(dataset, rule);
-    Supplier<ErasureState> erasure = client.prepareErasure(name, readings, chosen);
+    Supplier<ErasureState> erasure =
+        client.prepareErasure(name, chosen.isEmpty() ? readings : readings.ofSensors(chosen));
+    if (chosen.size() > Erasure.MOST_SENSORS) {
+      throw new IllegalArgumentException(
+          "an erasure may name " + Progress.count(Erasure.MOST_SENSORS, "sensor") + " at most");
+    }
+    checkTimes(client);
+    var known = client.erasures(dataset).stream().filter(one -> one.id().equals(name)).findAny();
+    if (known.isPresent() && known.get().liftedCut() > 0) {
+      throw Erasure.lifted(name);
+    }
+    String count;
+    List<String> unmatched = List.of();
+    if (chosen.isEmpty()) {
+      count = ReadingsAtRisk.of(client, readings).inWords();
+    } else {
+      var counts = SensorCounts.of(client, readings, chosen);
+      if (known.isEmpty()) {
+        requireMeant(chosen, counts);
+      }
+      count = counts.inWords(chosen.size());
+      unmatched = chosen.stream().filter(counts::lacks).toList();
+    }
     confirmation.require(
-        "This erases %s from %s, for good, and refuses any that match from now on."
-            .formatted(count(client, readings, chosen), dataset));
+        "This erases %s from %s, for good, and refuses any that match from now on.%s"
+            .formatted(
+                count,
+                dataset,
+                unmatched.isEmpty() ? "" : " No reading matches " + named(unmatched) + "."));
     return Persistence.within(RETRY_FOR, EraseCommand::sayRetry, erasure);
   }
 
-  private static String count(Gridfold client, Query readings, List<String> chosen)
-      throws IOException {
-    if (chosen.isEmpty()) {
-      return ReadingsAtRisk.of(client, readings).inWords();
+  /** The node would refuse them only once the user has confirmed. */
+  private void checkTimes(Gridfold client) {
+    millis("--from", rule.getOrDefault("from", "0"));
+    long leastNowMillis = millis("--to", rule.getOrDefault("to", "0")) - Times.DAY_MILLIS;
+    if (System.currentTimeMillis() < leastNowMillis && clustersMillis(client) < leastNowMillis) {
+      throw new IllegalArgumentException("--to may be 24 hours ahead at most");
     }
-    String unknown = "the readings of " + Progress.count(chosen.size(), "sensor");
-    if (chosen.size() > MOST_COUNTED_SENSORS) {
-      return unknown;
+  }
+
+  private long clustersMillis(Gridfold client) {
+    var window = client.aggregate(Query.of(dataset).last(Duration.ofSeconds(1))).windows();
+    return Objects.requireNonNull(window.getFirst().to()).toEpochMilli();
+  }
+
+  /**
+   * A file's line is an id as it stands, so one that may stand for another must be seen to exist.
+   */
+  private void requireMeant(List<String> chosen, SensorCounts counts) {
+    List<String> doubtful =
+        chosen.stream()
+            .filter(one -> isDressed(one) && !counts.has(one) && !sensors.contains(one))
+            .toList();
+    if (!doubtful.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("nothing was done. Blanks, quotes and a leading ' count in an id, and no reading was"
+                  + " found of %s. Take those out of %s, or give such an id with --sensor")
+              .formatted(named(doubtful), sensorsFile));
     }
-    long count = 0;
-    for (String sensor : chosen) {
-      try (var rows = client.export(readings.with("sensor", sensor));
-          var lines = new BufferedReader(new InputStreamReader(rows, UTF_8))) {
-        count += lines.lines().filter(line -> !line.isEmpty()).count() - 1;
-      } catch (GridfoldException e) {
-        if (!e.isTransient() && e.status() != 403) {
-          throw e;
-        }
-        Progress.say("cannot count the readings: " + e.getMessage());
-        return unknown;
-      }
-    }
-    return Progress.count(count, "reading");
+  }
+
+  /** Whether it has what an editor or CSV may put around an id. */
+  private static boolean isDressed(String line) {
+    return !line.equals(line.strip())
+        || line.startsWith("\"")
+        || SensorText.hasGuard(line.toCharArray(), 0, line.length());
+  }
+
+  private static String named(List<String> ids) {
+    int more = ids.size() - MOST_NAMED_SENSORS;
+    return ids.stream()
+        .limit(MOST_NAMED_SENSORS)
+        .map(BadInputException::quote)
+        .collect(
+            Collectors.joining(", ", "", more > 0 ? " and " + Progress.count(more, "other") : ""));
   }
 
   private ErasureState await(Gridfold client, String name) throws InterruptedException {

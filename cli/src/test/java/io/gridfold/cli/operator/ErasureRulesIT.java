@@ -13,6 +13,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -163,6 +165,61 @@ class ErasureRulesIT {
         "the log",
         () -> Files.readString(cluster.log(0)).contains("erasure case of dataset brief"));
     assertFalse(Files.readString(cluster.log(0)).contains("a-driver"));
+  }
+
+  private static Gridfold.Result command(Object... words) throws Exception {
+    return Gridfold.run(
+        Stream.concat(Stream.of("erase", "--yes", "--url", cluster.url(0)), Stream.of(words))
+            .toArray());
+  }
+
+  private static Gridfold.Result eraseListed(String id, String lines, Charset charset)
+      throws Exception {
+    Path file = Files.writeString(dir.resolve("ids.txt"), lines, charset);
+    return command("ids", id, "--sensors-file", file, "--to=2020-01-01T00:00:00Z", "--wait");
+  }
+
+  private static void assertRefused(String cause, Gridfold.Result result) {
+    assertTrue(result.status() != 0 && result.err().contains(cause), result.err());
+    assertFalse(result.out().contains("This erases"), result.out());
+  }
+
+  @Test
+  void aFilesLinesAreIdsAsTheyStandAndADoubtfulOneIsRefused() throws Exception {
+    String rows =
+        Stream.of("\"VAN  \",1", "VAN,2", "+49,4", "bus,8", "b\u00fcs,16")
+            .map(row -> row + "," + START + ",1,1\n")
+            .collect(joining());
+    cluster.write(0, "ids", "sensor,value,time,lat,lon\n" + rows);
+    for (String line : List.of("bus ", "\"bus\"", "'+49")) {
+      assertRefused("count in an id", eraseListed("a", line, StandardCharsets.UTF_8));
+    }
+    assertRefused("not UTF-8", eraseListed("a", "b\u00fcs", StandardCharsets.ISO_8859_1));
+    assertRefused("not UTF-8", eraseListed("a", "bus", StandardCharsets.UTF_16LE));
+    String lines = "VAN  \r\n\r\nb\u00fcs\r\nnobody\r\n";
+    String said = eraseListed("a", lines, StandardCharsets.UTF_16).succeeded();
+    assertTrue(said.contains("erases 2 readings") && said.contains("matches \"nobody\"."), said);
+    eraseListed("a", lines, StandardCharsets.UTF_8).succeeded();
+    assertEquals(2 + 4 + 8, cluster.totals(0, "ids").get("sum").asInt());
+
+    String many = IntStream.range(0, 1_500).mapToObj(at -> at + "\n").collect(joining());
+    said = eraseListed("b", many + "bus", StandardCharsets.UTF_8).succeeded();
+    assertTrue(said.contains("erases 1 reading ") && said.contains("and 1,480 others"), said);
+    assertFalse(Files.readString(cluster.log(0)).contains("/ids/readings"));
+  }
+
+  @Test
+  void anErasureThatCannotRunIsRefusedBeforeItIsAnnounced() throws Exception {
+    cluster.write(0, "again", HEADER + text(Row::csv));
+    assertRefused("such as 2027", command("again", "case", "--sensor=2", "--to=now"));
+    assertRefused("such as 2027", command("again", "case", "--sensor=2", "--to=2027-01-01"));
+    assertRefused("24 hours", command("again", "case", "--sensor=2", "--to=2200-01-01T00:00:00Z"));
+
+    String to = "--to=2020-01-01T00:00:00Z";
+    command("again", "case", "--sensor=2", to, "--wait").succeeded();
+    command("again", "case", "--lift").succeeded();
+    assertRefused("was lifted", command("again", "case", "--sensor=2", to, "--wait"));
+    assertEquals(400, erase("again", BUS + "\"to\": \"2020-01-01T00:00:00Z\""));
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,6 +27,8 @@ public final class Usage {
 
   private static final int SPARING_LINES = 3;
   private static final int URL_CHARS = 500;
+  private static final Set<String> PERSONAL =
+      Set.of("sensor", "bbox", "polygon", "circle", "last_in");
 
   /** The counters for one dataset. */
   public record Meter(String dataset, LongConsumer requests, LongConsumer searchNanos) {}
@@ -121,8 +124,8 @@ public final class Usage {
   }
 
   /**
-   * The method and URL as plain text, without any sensor. Only for a request whose parameters have
-   * been checked.
+   * The method and URL as plain text, without any sensor or where it was looked for. Only for a
+   * request whose parameters have been checked.
    */
   public static String describe(HttpRequest request) {
     String[] parts = request.uri().split("#", 2)[0].split("\\?", 2);
@@ -130,16 +133,22 @@ public final class Usage {
         parts.length == 1
             ? parts[0]
             : Stream.of(parts[1].split("&", -1))
-                .map(Usage::withoutSensor)
+                .map(namesIn(parts[1]).contains("sensor") ? Usage::masked : Function.identity())
                 .collect(Collectors.joining("&", parts[0] + "?", ""));
     String shown = url.length() > URL_CHARS ? url.substring(0, URL_CHARS) + "..." : url;
     return request.method() + " " + shown.replaceAll("[^!-~]", "?");
   }
 
-  /** It goes by the decoded name, as the endpoints do. */
-  private static String withoutSensor(String parameter) {
-    return Parameters.decoder("?" + parameter).parameters().containsKey("sensor")
-        ? "sensor=..."
-        : parameter;
+  private static String masked(String parameter) {
+    return namesIn(parameter).stream()
+        .filter(PERSONAL::contains)
+        .findAny()
+        .map(name -> name + "=...")
+        .orElse(parameter);
+  }
+
+  /** It goes by the decoded names, as the endpoints do. */
+  private static Set<String> namesIn(String parameters) {
+    return Parameters.decoder("?" + parameters).parameters().keySet();
   }
 }

@@ -21,4 +21,16 @@ class UsageTest {
     assertEquals(List.of("B;XY?1"), Parameters.decoder(request.uri()).parameters().get("sensor"));
     assertEquals("GET " + target.formatted("sensor=..."), Usage.describe(request));
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bbox", "polygon", "circle"})
+  void itLeavesOutThePlaceOnlyBesideASensor(String name) {
+    String place = "/v1/datasets/speed/readings?" + name + "=";
+    assertEquals("GET " + place + "...&sensor=...", describe(place + "13.41,52.51&sensor=2217"));
+    assertEquals("GET " + place + "13.41,52.51", describe(place + "13.41,52.51"));
+  }
+
+  private static String describe(String target) {
+    return Usage.describe(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, target));
+  }
 }

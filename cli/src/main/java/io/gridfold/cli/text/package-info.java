@@ -1,0 +1,2 @@
+/** The small text files that several commands take, such as a token or a list of ids. */
+package io.gridfold.cli.text;
