@@ -46,8 +46,11 @@ final class DiskWork {
   /** The box for which no segment is worth trimming. */
   private Box trimmedTo = Box.ALL;
 
-  /** Set by a full disk or by damage. Segments are then not merged until a commit succeeds. */
-  private boolean stalled;
+  /**
+   * Set by a full disk or by damage. No merge then begins until a commit succeeds, or the node has
+   * it {@link #retry}.
+   */
+  private volatile boolean stalled;
 
   /** The box for which it has tried to drop the segments that lie wholly outside. */
   private Box droppedTo = Box.ALL;
@@ -109,11 +112,17 @@ final class DiskWork {
     return closed;
   }
 
+  void retry() {
+    stalled = false;
+    job.run();
+  }
+
   private boolean step() {
     try {
       return DamagedFileException.whileMapped(this::takeMostUrgent);
     } catch (DiskFullException e) {
       stalled = true;
+      node.retryLater(this);
     } catch (DamagedFileException e) {
       stalled = true;
       onDamage.accept(e);
@@ -125,6 +134,7 @@ final class DiskWork {
 
   private void giveUpSorting() {
     if (toSort instanceof Sorting.Request request) {
+      request.sorting().onFailure();
       request.sorted().complete(false);
     }
   }
@@ -157,7 +167,10 @@ final class DiskWork {
         || (toSort instanceof Sorting.Request asked
             && !asked.sorted().isDone()
             && asked.sorting().step(asked, job))
-        || (!hasSpilled() && !stalled && tidy(contents.workable(), kept));
+        || (!hasSpilled()
+            && (regrouping.isUnderWay()
+                ? regrouping.step(job)
+                : !stalled && tidy(contents.workable(), kept)));
   }
 
   /**
@@ -234,9 +247,6 @@ final class DiskWork {
   }
 
   private boolean tidy(Version version, Box kept) {
-    if (regrouping.isUnderWay()) {
-      return regrouping.step(job);
-    }
     var old = new OldHours(node, version);
     if (slabs.step(version.hot(), old, kept, job)) {
       return true;

@@ -93,6 +93,11 @@ final class Sorting {
     return request.sorted.complete(begun && sealer.unsorted.isEmpty());
   }
 
+  /** The division that was under way has to be made again. */
+  void onFailure() {
+    divided.clear();
+  }
+
   private boolean sort(Segment segment, Request request, Job job) {
     Run run = segment.run();
     RunShare matching = RunShare.matching(run, filter);

@@ -12,6 +12,7 @@ import io.gridfold.reading.ErasureRule;
 import io.gridfold.reading.Piece;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Totals;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -305,5 +306,53 @@ class ErasingTest {
     rig.verify();
     assertTrue(
         ((Version) rig.store.current()).segments().stream().allMatch(one -> one.rows() <= 48));
+  }
+
+  /** The disk fills after so many steps, and the tile gets neither rows nor checkpoints later. */
+  private static void sortPastAFullDisk(Rig rig, int steps) {
+    Rule rule = Rule.of(DRIVER);
+    ErasureFilter filter = filter(rule);
+    var sorted = rig.store.sort(filter, true);
+    rig.work(steps);
+    rig.disk.roomBytes = 0;
+    rig.settle();
+    rig.disk.roomBytes = Long.MAX_VALUE;
+    for (int tries = 0; tries < 1_000 && !sorted.resultNow(); tries++) {
+      sorted = rig.store.sort(filter, true);
+      rig.settle();
+    }
+    assertTrue(sorted.resultNow());
+    drop(rig, rule);
+    rig.verify();
+  }
+
+  @Example
+  void anIdleTileGoesOnSortingOnceItsDiskHasRoom() {
+    for (int steps = 0; steps < 8; steps++) {
+      var rig = new Rig(new StoreSettings(4, 256, 3, 256, 256, 1_000, 0, 0), Feed.Kind.TRAFFIC, 1);
+      seal(rig, 1_000, 250);
+      var small = new StoreSettings(4, 32, 3, 32, 32, 1_000, 0, 0);
+      rig.stores = new NodeStores(rig.disk, rig.tasks::add, rig.counters, small);
+      rig.store = rig.stores.open("tile", rig.damage::add);
+      rig.settle();
+      sortPastAFullDisk(rig, steps);
+      assertTrue(
+          ((Version) rig.store.current()).segments().stream().allMatch(one -> one.rows() <= 48));
+    }
+  }
+
+  @Example
+  void anIdleTileMergesAgainOnceItsDiskHasRoom() {
+    var rig = new Rig(new StoreSettings(4, 256, 3, 256, 256, 1_000, 0, 0), Feed.Kind.TRAFFIC, 1);
+    seal(rig, 1_000, 1);
+    rig.disk.roomBytes = 0;
+    rig.store.retain(Box.ALL.during(1_200, Box.FOREVER));
+    rig.settle();
+    rig.disk.roomBytes = Long.MAX_VALUE;
+    assertEquals(250, rig.store.size().sealedRows());
+    rig.nowNanos += Duration.ofMinutes(2).toNanos();
+    rig.stores.tick();
+    rig.settle();
+    assertEquals(50, rig.store.size().sealedRows());
   }
 }
