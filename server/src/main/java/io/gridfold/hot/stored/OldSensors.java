@@ -1,5 +1,6 @@
 package io.gridfold.hot.stored;
 
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Turn;
 import io.gridfold.hot.memory.Memory;
 import io.gridfold.hot.memory.Space;
@@ -8,6 +9,7 @@ import io.gridfold.hot.slab.Bins;
 import io.gridfold.hot.slab.Slab;
 import io.gridfold.kernel.Packed;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cell's codes from a file of format 1 or 2, put in the order that later formats have.
@@ -24,45 +26,127 @@ import java.util.Arrays;
  *   <li>0, 0, and a code.
  * </ul>
  *
- * @param firstRow how many of the file's rows are in earlier cells
+ * <p>A damaged page costs only the codes that need it, since this may be the only copy.
  */
-record OldSensors(int cell, int firstRow, int[] codes) {
+final class OldSensors {
   private static final int BLOCK_ROWS = 16_384;
   private static final int WIDTH_BITS = 5;
   private static final int ORDER_BITS = 4;
   private static final int PLAIN_ORDER = 15;
+  private static final int UNKNOWN = -1;
 
-  static OldSensors read(SlabOutline outline, Slab file, int cell) {
+  final int cell;
+
+  /** Each leaf's ranks in the first and the last sound table, and where its codes begin. */
+  private final int[] from;
+
+  private final int[] until;
+  private final int[] starts = new int[Slab.CELL_LEAVES + 1];
+  private final int[] codes;
+  private @Nullable DamagedFileException damage;
+
+  OldSensors(SlabOutline outline, Slab file, int cell) {
+    this.cell = cell;
     Bins bins = file.bins;
-    int[] next = new int[Slab.CELL_LEAVES + 1];
-    Arrays.setAll(next, leaf -> rowsBefore(outline, bins, Slab.CELL_LEAVES * cell + leaf));
-    int firstRow = next[0];
-    Arrays.setAll(next, leaf -> next[leaf] - firstRow);
-    int[] byLeaf = new int[next[Slab.CELL_LEAVES]];
-    int[] block = new int[Math.min(BLOCK_ROWS, byLeaf.length)];
-    long entry = Space.FILE + outline.sensors().codesAt() + (long) Long.BYTES * cell;
-    long number = file.space.getLong(entry) >> Integer.SIZE;
-    for (int bin = outline.firstBin(), done = 0; bin < outline.endBin(); bin++) {
-      int end = bins.start(bin, Bins.STEPS, cell);
-      for (int row = bins.start(bin, 0, cell), count; row < end; row += count, done += count) {
-        Turn.giveWay();
-        int at = done % BLOCK_ROWS;
-        if (at == 0) {
-          long address = FileSensors.listed(file.space, outline.sensors().indexAt(), number++);
-          unpack(address, outline.format(), block, Math.min(BLOCK_ROWS, byLeaf.length - done));
-        }
-        count = Math.min(BLOCK_ROWS - at, end - row);
-        long strips = bins.leavesOf(bin, row, row + count);
-        for (int i = 0; i < count; i++) {
-          byLeaf[next[BinLeaves.leafOf(strips, row + i)]++] = block[at + i];
-        }
+    int firstBin = soundTable(bins, outline.firstBin(), outline.endBin(), 1);
+    int endBin = soundTable(bins, outline.endBin(), firstBin, -1);
+    from = bins.ranks(firstBin, cell);
+    until = bins.ranks(endBin, cell);
+    for (int leaf = 0; leaf < Slab.CELL_LEAVES; leaf++) {
+      starts[leaf + 1] = starts[leaf] + until[leaf] - from[leaf];
+    }
+    codes = new int[starts[Slab.CELL_LEAVES]];
+    Arrays.fill(codes, UNKNOWN);
+    var blocks = new Blocks(outline, file.space);
+    int[] next = null;
+    for (int bin = firstBin; bin < endBin; bin++) {
+      try {
+        next = readBin(bins, bin, next == null ? bins.ranks(bin, cell) : next, blocks);
+      } catch (DamagedFileException e) {
+        damage = e;
+        next = null;
       }
     }
-    return new OldSensors(cell, firstRow, byLeaf);
   }
 
-  private static int rowsBefore(SlabOutline outline, Bins bins, int leaf) {
-    return bins.count(outline.endBin(), leaf) - bins.count(outline.firstBin(), leaf);
+  /** Gives the codes of a range of a leaf's ranks. */
+  void read(int leaf, int rank, int count, int[] into, int at) {
+    int first = starts[leaf] + rank - from[leaf];
+    if (damage != null
+        && (rank < from[leaf]
+            || rank + count > until[leaf]
+            || Arrays.stream(codes, first, first + count).anyMatch(code -> code == UNKNOWN))) {
+      throw damage;
+    }
+    System.arraycopy(codes, first, into, at, count);
+  }
+
+  private int soundTable(Bins bins, int first, int last, int step) {
+    for (int bin = first; bin != last; bin += step) {
+      try {
+        var _ = bins.ranks(bin, cell);
+        return bin;
+      } catch (DamagedFileException e) {
+        damage = e;
+      }
+    }
+    return last;
+  }
+
+  /** Takes the leaves' ranks before the bin, and gives those after it. */
+  private int[] readBin(Bins bins, int bin, int[] ranks, Blocks blocks) {
+    int done = Arrays.stream(ranks).sum() - blocks.rowsBefore;
+    int end = bins.start(bin, Bins.STEPS, cell);
+    for (int row = bins.start(bin, 0, cell), count; row < end; row += count, done += count) {
+      Turn.giveWay();
+      int[] block = blocks.get(done / BLOCK_ROWS);
+      int at = done % BLOCK_ROWS;
+      count = Math.min(BLOCK_ROWS - at, end - row);
+      long strips = bins.leavesOf(bin, row, row + count);
+      for (int i = 0; i < count; i++) {
+        int leaf = BinLeaves.leafOf(strips, row + i);
+        codes[starts[leaf] + ranks[leaf]++ - from[leaf]] = block[at + i];
+      }
+    }
+    return ranks;
+  }
+
+  /** The cell's blocks, of which one is unpacked at a time. */
+  private final class Blocks {
+    final int rowsBefore;
+
+    private final SlabOutline outline;
+    private final Space space;
+    private final int first;
+    private final int rows;
+    private final int[] block;
+    private int unpacked = -1;
+
+    Blocks(SlabOutline outline, Space space) {
+      this.outline = outline;
+      this.space = space;
+      long entry =
+          space.getLong(Space.FILE + outline.sensors().codesAt() + (long) Long.BYTES * cell);
+      rowsBefore = (int) entry;
+      first = (int) (entry >> Integer.SIZE);
+      rows = Arrays.stream(until).sum() - rowsBefore;
+      block = new int[Math.min(BLOCK_ROWS, rows)];
+    }
+
+    int[] get(int number) {
+      if (number != unpacked) {
+        unpacked = number;
+        try {
+          long address = FileSensors.listed(space, outline.sensors().indexAt(), first + number);
+          unpack(
+              address, outline.format(), block, Math.min(BLOCK_ROWS, rows - BLOCK_ROWS * number));
+        } catch (DamagedFileException e) {
+          damage = e;
+          Arrays.fill(block, UNKNOWN);
+        }
+      }
+      return block;
+    }
   }
 
   private static void unpack(long address, int format, int[] codes, int rows) {

@@ -95,13 +95,20 @@ public final class SlabAccess implements AutoCloseable {
       int first = isSaved ? files.get(index).outline.firstBin() : bin;
       bin = isSaved ? files.get(index).outline.endBin() : bin + 1;
       Bins bins = binsFrom(first, index);
-      int count = Math.min(until, bins.rank(bin, leaf)) - rank;
+      // A salvage must not need a file's last table for all its rows.
+      boolean isLast = bin >= version.endBin;
+      int count = (isLast ? until : Math.min(until, bins.rank(bin, leaf))) - rank;
       if (count > 0) {
-        int row = rowOf(bins, first, bin, leaf, rank);
-        if (isSaved) {
-          readSaved(index, leaf / Slab.CELL_LEAVES, row, count, into, at + rank - from);
+        int to = at + rank - from;
+        if (!isSaved) {
+          version
+              .unsavedSensors()
+              .read(first, rowOf(bins, first, bin, leaf, rank), count, into, to);
+        } else if (files.get(index).outline.format() < SlabOutline.SENSORS_BY_LEAF) {
+          oldCodes(index, leaf / Slab.CELL_LEAVES)
+              .read(leaf % Slab.CELL_LEAVES, rank, count, into, to);
         } else {
-          version.unsavedSensors().read(first, row, count, into, at + rank - from);
+          codes(index).read(rowOf(bins, first, bin, leaf, rank), count, into, to);
         }
         rank += count;
       }
@@ -155,20 +162,20 @@ public final class SlabAccess implements AutoCloseable {
     return file.bins;
   }
 
-  private void readSaved(int index, int cell, int row, int count, int[] into, int at) {
+  private OldSensors oldCodes(int index, int cell) {
     Opened file = open(index);
-    SlabOutline outline = files.get(index).outline;
-    if (outline.format() < SlabOutline.SENSORS_BY_LEAF) {
-      if (file.oldCodes == null || file.oldCodes.cell() != cell) {
-        file.oldCodes = files.get(index).oldSensors(stored.kind(), cell);
-      }
-      System.arraycopy(file.oldCodes.codes(), row - file.oldCodes.firstRow(), into, at, count);
-      return;
+    if (file.oldCodes == null || file.oldCodes.cell != cell) {
+      file.oldCodes = files.get(index).oldSensors(stored.kind(), cell);
     }
+    return file.oldCodes;
+  }
+
+  private CodeReader codes(int index) {
+    Opened file = open(index);
     if (file.codes == null) {
-      file.codes = new CodeReader(outline, space(index));
+      file.codes = new CodeReader(files.get(index).outline, space(index));
     }
-    file.codes.read(row, count, into, at);
+    return file.codes;
   }
 
   /** Copies a code's id, and returns its length. */

@@ -215,8 +215,8 @@ public final class SlabFile implements Mappable {
       file.sensors = new SoftReference<>(recent);
     }
     OldSensors known = recent[cell % OLD_CELLS_KEPT];
-    if (known == null || known.cell() != cell) {
-      known = OldSensors.read(outline, slab(kind), cell);
+    if (known == null || known.cell != cell) {
+      known = new OldSensors(outline, slab(kind), cell);
       recent[cell % OLD_CELLS_KEPT] = known;
     }
     return known;

@@ -1,6 +1,7 @@
 package io.gridfold.hot.stored;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.hot.SlabFeed;
 import io.gridfold.hot.SlabOracle;
@@ -52,6 +53,32 @@ class SlabFormatTest {
     var oracle = new SlabOracle(feed.rows(new Random(1)), new Random(2));
     oracle.verify(version);
     oracle.verify(SlabVersion.of(List.of(SlabRig.write(version.joined(0)))));
+  }
+
+  /** A row needs a dozen pages, and its whole block of codes, which is large in the last file. */
+  @ParameterizedTest
+  @CsvSource({
+    "slabs-2/cars-1, CARS, 12",
+    "slabs-1/crowd, CROWD, 12",
+    "slabs-2/point, ONE_POINT, 90"
+  })
+  void aDamagedPageCostsOnlyTheRowsThatNeedIt(String name, SlabFeed feed, long mostPages)
+      throws IOException {
+    SlabFile file = open(name);
+    var oracle = new SlabOracle(feed.rows(new Random(1)), new Random(2));
+    int pages = (int) file.byteSize() / Pages.BYTES;
+    long lost = 0;
+    for (int page = 0; page < pages; page++) {
+      byte[] bytes = SlabRig.bytes(file).clone();
+      bytes[Pages.BYTES * page + 100] ^= 1;
+      var salvage = new SlabSalvage();
+      salvage.add(name, MemorySegment.ofArray(bytes), file.outline());
+      var saved = new ArrayList<SlabRig.Row>();
+      salvage.read(some -> saved.addAll(SlabOracle.listOf(some)), _ -> {});
+      oracle.verifySome(saved);
+      lost += file.rows() - saved.size();
+    }
+    assertTrue(lost < mostPages * file.rows(), lost / file.rows() + " pages for each row");
   }
 
   private SlabFile open(String name) throws IOException {
