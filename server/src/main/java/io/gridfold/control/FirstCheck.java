@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a started node unready while another machine may have the last sound copy of what this one
- * should hold. A script that took it for whole would go on to empty that machine. The node serves
- * meanwhile. Owned by the main loop.
+ * should hold. A script that took it for whole would go on to empty that machine. The same holds
+ * while its files have erased readings. The node serves meanwhile. Owned by the main loop.
  */
 public final class FirstCheck {
   private record Answer(long incarnation, Set<Integer> lacking, boolean checked) {}
@@ -55,6 +55,10 @@ public final class FirstCheck {
 
   /** Null if there is none. Ask only when the node is ready in every other way. */
   public @Nullable String obstacle() {
+    if (tiles.unerased() instanceof String dataset) {
+      return "this node serves, but its files still have erased readings of %s; if its disk is full, make room"
+          .formatted(dataset);
+    }
     // One that has clients leaves them only to a node that can take them.
     if (passed ? fellows.stream().anyMatch(this::hasChecked) : !fellows.isEmpty()) {
       return "this node serves, but is still checking files of which no two other machines have a copy";

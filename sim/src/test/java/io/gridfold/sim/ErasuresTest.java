@@ -45,6 +45,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erased readings stay erased, and no others go. */
@@ -243,6 +244,87 @@ final class ErasuresTest {
     check();
     scene.world.runFor(200 * MILLIS);
     rig.audit().checkHealed();
+  }
+
+  private static void setClock(Member node, int daysAhead) {
+    node.host().skewWallClock(Duration.ofDays(daysAhead).toMillis());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 40", "3, -40", "1, 40", "1, -40"})
+  void oneWrongClockForgetsNothing(int nodes, int daysAhead) {
+    start(1, Scene.oneTile(), nodes);
+    Member leader = rig.health().inLedger("leader").getFirst();
+    setClock(leader, Math.min(0, daysAhead));
+    scene.world.runFor(SECONDS);
+    correct();
+    setClock(leader, Math.max(0, daysAhead));
+    scene.world.runFor(5 * SECONDS);
+    assertEquals(1, erasures().size());
+  }
+
+  @Test
+  void anErasureThatEndedUnderUnsetClocksIsRememberedFromWhenTheyAreSet() {
+    start(1, Scene.oneTile(), 3);
+    scene.nodes().forEach(node -> setClock(node, -10_000));
+    scene.world.runFor(SECONDS);
+    erase("rule", CAR);
+    rig.health().await(() -> feed.isDone("rule"), "it stays pending");
+    rig.insist("a lifting", outcome -> feed.lift(running(), "rule", outcome));
+    for (int daysAhead : List.of(0, 29, 31)) {
+      scene.nodes().forEach(node -> setClock(node, daysAhead));
+      scene.world.runFor(3 * SECONDS);
+      assertEquals(daysAhead > 30, erasures().isEmpty());
+    }
+  }
+
+  @Test
+  void anOldErasureIsForgottenWhileAnotherIsPending() {
+    start(1, Scene.oneTile(), 3);
+    correct();
+    var _ = call(Service::exportAll).resultNow();
+    erase("driver-0", DRIVER);
+    scene.nodes().forEach(node -> setClock(node, 31));
+    scene.world.runFor(5 * SECONDS);
+    assertEquals(
+        List.of("driver-0 pending"),
+        erasures().stream().map(one -> one.name() + " " + one.state()).toList());
+  }
+
+  /** No write keeps the buffer from being trimmed. */
+  private Member stopOneOfThreeAtRest(long giveUpNanos) {
+    start(1, Scene.oneTile().with("giveUpNanos", giveUpNanos).with("reserveBytes", 1L << 21), 3);
+    scene.awaitTrim();
+    Member away = rig.health().inLedger("member").getFirst();
+    rig.cluster().holdDown(away);
+    away.host().crash();
+    return away;
+  }
+
+  @Test
+  void aNodeThatIsDownPutsOffDoneButNotTheDrop() {
+    Member away = stopOneOfThreeAtRest(600 * SECONDS);
+    erase("driver-0", DRIVER);
+    scene.world.runFor(20 * SECONDS);
+    assertTrue(erasures().getFirst().dropCut() > 0);
+    assertFalse(feed.isDone("driver-0"));
+    rig.cluster().release(away);
+    feedUntilDone("driver-0");
+    feed.searchFiles(away);
+  }
+
+  @Test
+  void aNodeThatReturnsWithAFullDiskIsUnreadyUntilItHasErased() {
+    Member away = stopOneOfThreeAtRest(2 * SECONDS);
+    erase("driver-0", DRIVER);
+    assertTrue(scene.world.runUntil(() -> feed.isDone("driver-0"), 60 * SECONDS));
+    away.host().disk().fill(rig.cluster().settings().tuning().reserveBytes() / 2);
+    rig.cluster().release(away);
+    assertFalse(scene.world.runUntil(away::isReady, 30 * SECONDS));
+    assertTrue(away.waitsWith("erased readings"));
+    away.host().disk().makeRoom();
+    assertTrue(scene.world.runUntil(away::isReady, 30 * SECONDS));
+    feed.searchFiles(away);
   }
 
   @Test

@@ -1,9 +1,13 @@
 package io.gridfold.control.policy;
 
+import io.gridfold.api.Erasure;
+import io.gridfold.control.health.Clocks;
 import io.gridfold.control.health.Heartbeat;
 import io.gridfold.control.health.LastHeartbeats;
 import io.gridfold.control.placement.Draft;
 import io.gridfold.control.placement.Policy;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.ClusterClock;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.ledger.cut.CutLog;
@@ -26,11 +30,27 @@ import org.slf4j.LoggerFactory;
  * Takes each dataset's erasures through their pass, and at last forgets them. No answer rests on
  * what the nodes report: one that has not sorted by the drop is merely behind until it has.
  */
-public record Erasing(Context context, LastHeartbeats heartbeats) implements Policy {
+public final class Erasing implements Policy {
   private static final Logger LOG = LoggerFactory.getLogger(Erasing.class);
 
   private static final long REMEMBERED_MILLIS = Duration.ofDays(30).toMillis();
   private static final long OVERDUE_MILLIS = Duration.ofDays(1).toMillis();
+  private static final long STEADY_NANOS = Duration.ofDays(1).toNanos();
+  private static final long JUMP_MILLIS = Duration.ofHours(1).toMillis();
+
+  private final Context context;
+  private final LastHeartbeats heartbeats;
+
+  /** This node's wall clock less its running time, and since when that has not jumped. */
+  private long offsetMillis;
+
+  private long steadySinceNanos;
+
+  public Erasing(Context context, LastHeartbeats heartbeats) {
+    this.context = context;
+    this.heartbeats = heartbeats;
+    steadySinceNanos = context.nowNanos();
+  }
 
   /** Runs a command that has no obstacle. Each entry takes one, and the others are sent again. */
   void command(Draft draft, Dataset dataset, AdminCommand command) {
@@ -57,15 +77,21 @@ public record Erasing(Context context, LastHeartbeats heartbeats) implements Pol
 
   @Override
   public void plan(Draft draft) {
+    if (draft.map.erasures().isEmpty()
+        || !(Clocks.read(draft.map, heartbeats) instanceof Clocks clocks)) {
+      return;
+    }
+    boolean mayForget = isTimeConfirmed(draft.map) || isShortOfRoom(draft.map);
     for (var own : draft.map.erasures().entrySet()) {
       Dataset dataset = Objects.requireNonNull(draft.map.dataset(own.getKey()));
       Erasures erasures = own.getValue();
+      if (mayForget && forget(draft, dataset, erasures, clocks)) {
+        return;
+      }
       if (erasures.openPass() instanceof Pass pass) {
-        advance(draft, dataset, pass);
+        advance(draft, dataset, pass, clocks);
       } else if (erasures.demands().stream().anyMatch(one -> erasures.passOf(one) == null)) {
         draft.erasures.add(new Edit(dataset.id(), new Pass(draft.cut, 0, 0, 0)));
-      } else {
-        forget(draft, dataset, erasures);
       }
       if (!draft.erasures.isEmpty()) {
         return;
@@ -73,14 +99,36 @@ public record Erasing(Context context, LastHeartbeats heartbeats) implements Pol
     }
   }
 
-  private void advance(Draft draft, Dataset dataset, Pass pass) {
+  /** A sole member has no second clock to ask, so its own must have gone steadily for a day. */
+  private boolean isTimeConfirmed(ClusterMap map) {
+    long offset = context.env().wallClock().millis() - context.nowNanos() / Tuning.MILLIS;
+    if (Math.abs(offset - offsetMillis) > JUMP_MILLIS) {
+      steadySinceNanos = context.nowNanos();
+    }
+    offsetMillis = offset;
+    return map.header().voters().current().size() > 1
+        || context.nowNanos() - steadySinceNanos > STEADY_NANOS;
+  }
+
+  /** To refuse new erasures would be worse than to forget an old one early. */
+  private static boolean isShortOfRoom(ClusterMap map) {
+    var sensors =
+        map.erasures().values().stream()
+            .flatMap(own -> own.demands().stream())
+            .mapToInt(demand -> demand.rule().sensorCount())
+            .summaryStatistics();
+    return 2 * sensors.getCount() > Erasure.MOST_IN_A_CLUSTER
+        || 2 * sensors.getSum() > Erasure.MOST_SENSORS_IN_A_CLUSTER;
+  }
+
+  private void advance(Draft draft, Dataset dataset, Pass pass, Clocks clocks) {
     if (!isSettledThrough(pass.cut(), dataset) || !awaited(pass).isEmpty()) {
       return;
     }
     Pass next =
         pass.dropCut() == 0
             ? new Pass(pass.cut(), draft.cut, 0, 0)
-            : new Pass(pass.cut(), pass.dropCut(), draft.cut, nowMillis());
+            : new Pass(pass.cut(), pass.dropCut(), draft.cut, clocks.middleMillis());
     draft.erasures.add(new Edit(dataset.id(), next));
     LOG.info(
         "the erasures of {} before cut {} {}",
@@ -103,9 +151,11 @@ public record Erasing(Context context, LastHeartbeats heartbeats) implements Pol
                     && tile.shape().dataset() == dataset.id());
   }
 
+  /** A node that is down answers nothing, so only {@code done} waits for its files. */
   private List<String> awaited(Pass pass) {
     return context.map().nodes().stream()
-        .filter(NodeInfo::isUp)
+        .filter(
+            node -> pass.dropCut() == 0 ? node.isUp() : node.health() != NodeInfo.Health.GIVEN_UP)
         .filter(node ->
             !(heartbeats.last(node.id()) instanceof Heartbeat beat
                 && beat.erased().contains(pass.stageCut())))
@@ -113,22 +163,30 @@ public record Erasing(Context context, LastHeartbeats heartbeats) implements Pol
         .toList();
   }
 
-  private void forget(Draft draft, Dataset dataset, Erasures erasures) {
+  /** Says whether it has made an edit. A pass that ended under unset clocks counts from now. */
+  private boolean forget(Draft draft, Dataset dataset, Erasures erasures, Clocks clocks) {
     var names = new ArrayList<String>();
     long dropCut = 0;
     for (Demand demand : erasures.demands()) {
       if (erasures.passOf(demand) instanceof Pass pass
-          && nowMillis() - pass.doneAtMillis() > REMEMBERED_MILLIS
+          && pass.doneCut() > 0
+          && clocks.agreedMillis() - pass.doneAtMillis() > REMEMBERED_MILLIS
+          && !ClusterClock.isUnset(clocks.agreedMillis())
           && (demand.liftedCut() > 0
               || demand.rule().bounds().untilMillis() <= dataset.horizonMillis())) {
+        if (ClusterClock.isUnset(pass.doneAtMillis())) {
+          var dated = new Pass(pass.cut(), pass.dropCut(), pass.doneCut(), clocks.middleMillis());
+          return draft.erasures.add(new Edit(dataset.id(), dated));
+        }
         names.add(demand.name());
         dropCut = Math.max(dropCut, pass.dropCut());
       }
     }
-    if (!names.isEmpty() && isSettledThrough(dropCut, dataset)) {
-      draft.erasures.add(new Edit(dataset.id(), List.of(), List.of(), names, dropCut));
-      draft.trim = Math.max(draft.trim, dropCut);
+    if (names.isEmpty() || !isSettledThrough(dropCut, dataset)) {
+      return false;
     }
+    draft.trim = Math.max(draft.trim, dropCut);
+    return draft.erasures.add(new Edit(dataset.id(), List.of(), List.of(), names, dropCut));
   }
 
   public List<String> warnings() {
@@ -149,13 +207,15 @@ public record Erasing(Context context, LastHeartbeats heartbeats) implements Pol
                             nodes.isEmpty()
                                 ? "tiles that cannot be saved"
                                 : String.join(", ", nodes)
-                                    + ", where a disk may be full or an export open")));
+                                    + ", which may be down, or have a full disk or an open export")));
       }
     }
     return warnings;
   }
 
   private long nowMillis() {
-    return context.env().wallClock().millis();
+    return Clocks.read(context.map(), heartbeats) instanceof Clocks clocks
+        ? clocks.middleMillis()
+        : context.env().wallClock().millis();
   }
 }

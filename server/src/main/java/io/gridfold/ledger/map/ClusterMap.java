@@ -24,6 +24,7 @@ public final class ClusterMap {
   private final Map<String, Dataset> datasetsByName = new HashMap<>();
   private final RestoreNotes origins = new RestoreNotes();
   private final Map<Integer, Erasures> erasures = new TreeMap<>();
+  private final Map<Integer, Long> forgottenCuts = new TreeMap<>();
   private final TileTable tiles;
   private Change.Header header = Change.Header.NONE;
   private @Nullable Groups groups;
@@ -225,6 +226,14 @@ public final class ClusterMap {
     return erasures.isEmpty() ? Erasures.NONE : erasures.getOrDefault(dataset, Erasures.NONE);
   }
 
+  /**
+   * The last drop among a dataset's forgotten erasures, or 0. Rows that were saved before it may
+   * have been erased by rules that nobody knows any more.
+   */
+  public long forgottenCut(int dataset) {
+    return forgottenCuts.getOrDefault(dataset, 0L);
+  }
+
   public @Nullable Dataset dataset(int id) {
     return datasets.get(id);
   }
@@ -277,6 +286,7 @@ public final class ClusterMap {
       datasetsByName.remove(Objects.requireNonNull(datasets.remove(id)).name());
       origins.onDeleted(id);
       erasures.remove(id);
+      forgottenCuts.remove(id);
     }
     for (Dataset dataset : change.datasets()) {
       datasets.put(dataset.id(), dataset);
@@ -286,6 +296,9 @@ public final class ClusterMap {
     for (Erasures.Edit edit : change.erasures()) {
       Erasures edited = erasures(edit.dataset()).edited(edit);
       erasures.compute(edit.dataset(), (_, _) -> edited.demands().isEmpty() ? null : edited);
+      if (edit.outdatedBelow() > 0) {
+        forgottenCuts.merge(edit.dataset(), edit.outdatedBelow(), Math::max);
+      }
     }
     if (!change.tiles().isEmpty() || !change.removedTiles().isEmpty()) {
       tilesChangedAt = changedAt;
@@ -311,6 +324,9 @@ public final class ClusterMap {
         List.copyOf(tiles.unsettled()),
         List.of(),
         origins.all(),
-        erasures.entrySet().stream().map(own -> own.getValue().image(own.getKey())).toList());
+        datasets.keySet().stream()
+            .filter(id -> erasures.containsKey(id) || forgottenCut(id) > 0)
+            .map(id -> erasures(id).image(id, forgottenCut(id)))
+            .toList());
   }
 }

@@ -28,7 +28,7 @@ public final class Erasures {
   /**
    * An erasure that an admin has asked for.
    *
-   * @param atMillis by the leader's clock
+   * @param atMillis by the members' clocks
    * @param nextStream the chunks of this stream and later ones have no match until it is lifted
    */
   public record Demand(
@@ -118,8 +118,9 @@ public final class Erasures {
     return new Erasures(newDemands, newPasses);
   }
 
-  Edit image(int dataset) {
-    return new Edit(dataset, List.copyOf(demands()), List.copyOf(passes.values()), List.of(), 0);
+  Edit image(int dataset, long forgottenCut) {
+    return new Edit(
+        dataset, List.copyOf(demands()), List.copyOf(passes.values()), List.of(), forgottenCut);
   }
 
   /** The oldest first. */
@@ -144,6 +145,15 @@ public final class Erasures {
 
   public long lastDropCut() {
     return passes.reversed().values().stream().limit(2).mapToLong(Pass::dropCut).max().orElse(0);
+  }
+
+  /** The drop of the last pass that is done, or 0. */
+  public long doneDropCut() {
+    return passes.reversed().values().stream()
+        .filter(pass -> pass.doneCut > 0)
+        .findFirst()
+        .map(Pass::dropCut)
+        .orElse(0L);
   }
 
   /** The pass that is not done, if there is one. */

@@ -112,6 +112,20 @@ public final class Tiles {
     return acquirer.room.warnings();
   }
 
+  /** A dataset of which it serves files from before an erasure that was done in its absence. */
+  public @Nullable String unerased() {
+    for (Replica replica : context.map().erasures().isEmpty() ? Set.<Replica>of() : awake) {
+      Tile tile = replica.tile;
+      if (replica.follower instanceof Follower follower
+          && follower.durableCut() < context.map().erasures(tile.shape().dataset()).doneDropCut()
+          && !tile.isPlanned()
+          && tile.replicas().contains(context.self())) {
+        return context.map().datasetOf(tile).name();
+      }
+    }
+    return null;
+  }
+
   public SliceInbox inbox() {
     return inbox;
   }
