@@ -6,7 +6,9 @@ import io.gridfold.env.Disk;
 import io.gridfold.env.Stored;
 import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.Dataset;
+import io.gridfold.ledger.map.Erasures;
 import java.util.List;
+import java.util.Map;
 
 /** The ledger as a stopped node's folder has it. One that was no member's is at cut 0. */
 public final class StoredLedger {
@@ -15,6 +17,7 @@ public final class StoredLedger {
   private final Group group;
   private Chain committedChain;
   private final List<Dataset> datasetsBeforeLastEntry;
+  private final Map<Integer, Erasures> erasuresBeforeLastEntry;
 
   /** Blocks on the disk, and does not change it. */
   public StoredLedger(Disk disk) {
@@ -33,6 +36,7 @@ public final class StoredLedger {
     int last = Math.max(0, commands.size() - 1);
     apply(commands.subList(0, last));
     datasetsBeforeLastEntry = List.copyOf(state.map.datasets());
+    erasuresBeforeLastEntry = Map.copyOf(state.map.erasures());
     apply(commands.subList(last, commands.size()));
   }
 
@@ -50,6 +54,10 @@ public final class StoredLedger {
   /** A leader proposes one entry at a time, and the last may never have been committed. */
   public List<Dataset> datasetsBeforeLastEntry() {
     return datasetsBeforeLastEntry;
+  }
+
+  public Erasures erasuresBeforeLastEntry(int dataset) {
+    return erasuresBeforeLastEntry.getOrDefault(dataset, Erasures.NONE);
   }
 
   /** The chain that its last entry continues, which a leader had seen committed. */

@@ -13,7 +13,6 @@ import io.gridfold.intake.log.LogScan;
 import io.gridfold.ledger.cut.StoredLedger;
 import io.gridfold.ledger.map.ChunkKey;
 import io.gridfold.ledger.map.Dataset;
-import io.gridfold.ledger.map.Erasures;
 import io.gridfold.node.folder.FolderPart;
 import io.gridfold.node.folder.Identity;
 import io.gridfold.node.folder.Inventory;
@@ -38,7 +37,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +61,8 @@ final class ForkSalvage {
 
   /** The datasets of which the newest ledger keeps less than is known to be committed. */
   private final Set<String> disputed = new TreeSet<>();
+
+  private final Map<String, KnownErasures> erasures = new TreeMap<>();
 
   /** For each tile that has a folder, the cut of its newest checkpoint, or 0. */
   private final Map<Integer, Long> checkpoints = new HashMap<>();
@@ -95,22 +95,25 @@ final class ForkSalvage {
             .stream()
                 .max(Comparator.comparingLong(Identity::cut))
                 .orElse(new Identity(0, 0, 1, List.of()));
-    longest =
+    StoredLedger best =
         ledgers.values().stream()
-            .filter(each -> !condemned && each.cut() > 0)
+            .filter(each -> each.cut() > 0)
             .max(
                 Comparator.comparingLong(StoredLedger::cut)
                     .thenComparing(each -> !each.isDamaged()))
             .orElse(null);
+    longest = condemned ? null : best;
     // One that is older than what the folders know would name tiles that are long replaced.
     ledger = longest != null && longest.cut() >= newest.cut() ? longest : null;
     newest.datasets().forEach(dataset -> datasets.put(dataset.id(), dataset));
     filed.stream()
         .filter(file -> file.cut() >= newest.cut())
         .forEach(committed -> committed.datasets().forEach(this::keep));
-    if (ledger != null
-        && filed.stream().noneMatch(file -> file.cut() >= newest.cut())
-        && !isWithMajority(ledger, ledgers)) {
+    boolean sure =
+        best == null
+            || filed.stream().anyMatch(file -> file.cut() >= Math.max(best.cut(), newest.cut()))
+            || isWithMajority(best, ledgers);
+    if (ledger != null && !sure) {
       ledger.datasetsBeforeLastEntry().forEach(this::keep);
     }
     for (SalvagedFolder folder : folders) {
@@ -122,6 +125,8 @@ final class ForkSalvage {
       readBuffer(
           folder, (_, chunk) -> chunk.parts().forEach(part -> include(part.dataset())), _ -> {});
     }
+    // A condemned ledger's erasures were made all the same.
+    datasets.values().forEach(one -> erasures.put(one.name(), new KnownErasures(best, sure, one)));
   }
 
   /**
@@ -141,7 +146,9 @@ final class ForkSalvage {
     List<Dataset> datasets = List.copyOf(one.map().datasets());
     var others = new HashSet<>(one.group().voters());
     byFolder.forEach((folder, each) -> {
-      if (each.cut() == one.cut() && List.copyOf(each.map().datasets()).equals(datasets)) {
+      if (each.cut() == one.cut()
+          && each.lastWriter() == one.lastWriter()
+          && List.copyOf(each.map().datasets()).equals(datasets)) {
         others.remove(owners.get(folder));
       }
     });
@@ -189,18 +196,15 @@ final class ForkSalvage {
    * highest cut that any folder shows.
    */
   Service.Catalog catalog() {
-    var erasures = new HashMap<String, List<Erasure>>();
-    datasets.forEach((id, dataset) ->
-        erasures.put(
-            dataset.name(),
-            erasuresOf(id).describe().stream().filter(one -> one.liftedCut() == 0).toList()));
-    erasures.values().removeIf(List::isEmpty);
-    return new Service.Catalog(highestCut(), datasets.values().stream().map(Dataset::info).toList())
-        .with(erasures);
+    return new Service.Catalog(
+        highestCut(), datasets.values().stream().map(Dataset::info).toList());
   }
 
-  private Erasures erasuresOf(int dataset) {
-    return longest == null ? Erasures.NONE : longest.map().erasures(dataset);
+  /** Null if no ledger here has had the dataset. */
+  @Nullable List<Erasure> standingErasures(String dataset) {
+    return erasures.get(dataset) instanceof KnownErasures known && known.isShown
+        ? known.standing()
+        : null;
   }
 
   private long highestCut() {
@@ -213,14 +217,13 @@ final class ForkSalvage {
     var savers = new TreeMap<Integer, Saver>();
     datasets.forEach((id, dataset) -> savers.put(id, new Saver(dataset, pages)));
     folders.forEach(folder -> {
-      Disk disk = folder.disk();
       Consumer<Loss> named =
           loss -> losses.accept(new Loss(folder.name() + "/" + loss.what(), loss.rows()));
       for (TileFolders.Found tile : folder.tiles()) {
         if (savers.get(tile.dataset()) instanceof Saver saver) {
-          saver.saveTile(tile.tile(), new StoredTile(disk, tile.folder()), named);
+          saver.addTile(folder, tile.tile(), tile.folder(), named);
           // An unfinished copy vouches for nothing, so what it lacks is no further loss.
-          saver.saveTile(tile.tile(), new StoredTile(disk, tile.incoming()), _ -> {});
+          saver.addTile(folder, tile.tile(), tile.incoming(), _ -> {});
         }
       }
       readBuffer(
@@ -231,14 +234,14 @@ final class ForkSalvage {
                   .map(part -> savers.get(part.dataset()))
                   .filter(Objects::nonNull)
                   .distinct()
-                  .forEach(saver -> saver.saveChunk(disk, place, chunk, named));
+                  .forEach(saver -> saver.addChunk(folder, place, chunk, named));
             }
           },
           named);
     });
-    savers.values().forEach(saver -> saver.finish(pieceBytes));
+    savers.values().forEach(saver -> saver.finish(chunks, pieceBytes, losses));
     if (ledger != null) {
-      new Shortfall(ledger, checkpoints, chunks).report(losses);
+      new Shortfall(ledger, checkpoints, chunks).report(_ -> true, losses);
     }
     doubt().map(Loss::uncounted).ifPresent(losses);
   }
@@ -319,48 +322,68 @@ final class ForkSalvage {
     }
   }
 
-  /** Saves one dataset's rows. If it has tags, those of the buffer wait until the end. */
+  /**
+   * Saves one dataset's rows. If it has tags, those of the buffer wait until the end. So do files
+   * that may have erased readings, which are read only if the others do not hold the whole dataset.
+   */
   private final class Saver {
     private final Dataset dataset;
     private final Consumer<Rows> saved;
     private final @Nullable FirstTags firstTags;
-    private final Erasures erasures;
-    private final Map<List<Erasures.Demand>, ErasureFilter> filters = new HashMap<>();
+    private final KnownErasures known;
+    private final List<Runnable> inDoubt = new ArrayList<>();
+    private final Set<String> foldersInDoubt = new TreeSet<>();
+
+    /** For each tile, the cut of its newest copy that was read without a loss. */
+    private final Map<Integer, Long> sound = new HashMap<>();
 
     /** Other horizons may be from before a longer retention, and would drop readings that count. */
     private final boolean current = doubt().isEmpty();
 
     Saver(Dataset dataset, Consumer<Export.Page> pages) {
       this.dataset = dataset;
-      erasures = erasuresOf(dataset.id());
+      known = Objects.requireNonNull(erasures.get(dataset.name()));
       saved = rows -> pages.accept(new Export.Page(dataset.name(), rows));
       Tags tags = dataset.info().tags();
       firstTags = tags.isEmpty() ? null : new FirstTags(tags, longest);
     }
 
-    void saveTile(int id, StoredTile tile, Consumer<Loss> losses) {
+    void addTile(SalvagedFolder folder, int id, String path, Consumer<Loss> losses) {
+      var tile = new StoredTile(folder.disk(), path);
+      long cut = tile.age().cut();
+      if (known.isInDoubt(cut) && tile.hasSegments()) {
+        foldersInDoubt.add(folder.name());
+        inDoubt.add(() -> saveTile(id, tile, losses));
+        return;
+      }
+      var own = new ArrayList<Loss>();
+      saveTile(id, tile, losses.andThen(own::add));
+      sound.merge(id, own.isEmpty() ? cut : 0, Math::max);
+    }
+
+    /** A stream that the ledger has let go of may be from before a forgotten erasure. */
+    void addChunk(SalvagedFolder folder, LogFile.Place place, Chunk chunk, Consumer<Loss> losses) {
+      Disk disk = folder.disk();
+      if (folder.chainedCut() < known.forgottenCut
+          && (longest == null || longest.map().stream(place.key().stream()) == null)) {
+        foldersInDoubt.add(folder.name());
+        inDoubt.add(
+            () -> readChunk(disk, place, again -> saveChunk(disk, place, again, losses), losses));
+      } else {
+        saveChunk(disk, place, chunk, losses);
+      }
+    }
+
+    private void saveTile(int id, StoredTile tile, Consumer<Loss> losses) {
       long horizon = current ? dataset.horizonOfTile(id) : 0;
-      ErasureFilter erased = erasedFrom(tile.age().cut());
+      ErasureFilter erased = known.inFiles(tile.age().cut());
       FirstTags.Source again =
           into -> tile.salvage(rows -> into.accept(erased.others(since(horizon, rows))), _ -> {});
       Consumer<Rows> into = firstTags == null ? saved : saved.andThen(firstTags.addTile(again));
       tile.salvage(rows -> into.accept(erased.others(since(horizon, rows))), losses);
     }
 
-    /** Files from after a drop may have corrections, and so may those whose cut is lost. */
-    private ErasureFilter erasedFrom(long filesCut) {
-      return filter(demand -> {
-        long dropCut = erasures.describe(demand).dropCut();
-        return filesCut == 0 ? demand.liftedCut() == 0 : dropCut == 0 || filesCut < dropCut;
-      });
-    }
-
-    private ErasureFilter filter(Predicate<Erasures.Demand> applies) {
-      List<Erasures.Demand> chosen = erasures.demands().stream().filter(applies).toList();
-      return filters.computeIfAbsent(chosen, _ -> erasures.filter(applies));
-    }
-
-    void saveChunk(Disk disk, LogFile.Place place, Chunk chunk, Consumer<Loss> losses) {
+    private void saveChunk(Disk disk, LogFile.Place place, Chunk chunk, Consumer<Loss> losses) {
       ChunkKey key = place.key();
       if (firstTags == null) {
         rowsOf(key, chunk).forEach(saved);
@@ -377,13 +400,36 @@ final class ForkSalvage {
       return chunk.parts().stream()
           .filter(part -> part.dataset() == dataset.id())
           .map(part -> since(horizon, RowsCodec.decode(part.rows())))
-          .map(filter(demand -> key.stream() < demand.nextStream())::others);
+          .map(known.inStream(key.stream())::others);
     }
 
-    void finish(long pieceBytes) {
+    void finish(Set<ChunkKey> chunks, long pieceBytes, Consumer<Loss> losses) {
+      if (!inDoubt.isEmpty() && !isWhole(chunks)) {
+        inDoubt.forEach(Runnable::run);
+        losses.accept(
+            Loss.uncounted(
+                ("the files of %s cannot show which readings of %s were erased, and may be the only"
+                        + " copy of others. All are saved, so make the earlier erasures again")
+                    .formatted(foldersInDoubt, dataset.name())));
+      }
       if (firstTags != null) {
         firstTags.read(pieceBytes, saved);
       }
+      known
+          .disputed()
+          .map(one ->
+              "the ledger's last entry, which may never have counted, %s the erasure %s of %s. It is not followed, so repeat that if it did"
+                  .formatted(one.liftedCut() > 0 ? "lifts" : "begins", one.name(), dataset.name()))
+          .forEach(words -> losses.accept(Loss.uncounted(words)));
+    }
+
+    private boolean isWhole(Set<ChunkKey> chunks) {
+      if (ledger == null || !current || unseen().isPresent()) {
+        return false;
+      }
+      var lacking = new ArrayList<Loss>();
+      new Shortfall(ledger, sound, chunks).report(id -> id == dataset.id(), lacking::add);
+      return lacking.isEmpty();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.gridfold.node.salvage;
 
+import io.gridfold.api.Erasure;
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
 import io.gridfold.api.Service.DatasetInfo;
@@ -8,15 +9,19 @@ import io.gridfold.env.Loss;
 import io.gridfold.env.NodeId;
 import io.gridfold.node.folder.Identity;
 import io.gridfold.node.folder.SetAside;
+import io.gridfold.reading.ErasureFilter;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -34,6 +39,7 @@ public final class Salvage {
   private final List<List<String>> folderNames = new ArrayList<>();
   private final List<ForkSalvage> forks = new ArrayList<>();
   private final List<Loss> leftOut = new ArrayList<>();
+  private final Map<String, List<Erasure>> erasures = new HashMap<>();
 
   /**
    * Takes the folders by the names that its messages give them.
@@ -68,6 +74,37 @@ public final class Salvage {
             .forEach(each -> noteOverruled(each.name(), fork.overruledIn(each)));
       }
     }
+    new TreeSet<>(taken).forEach(this::joinErasures);
+  }
+
+  /** An erasure that only some forks have would take readings that another has kept. */
+  private void joinErasures(String dataset) {
+    List<List<Erasure>> byFork =
+        forks.stream()
+            .map(fork -> fork.standingErasures(dataset))
+            .filter(Objects::nonNull)
+            .toList();
+    var alike = new LinkedHashMap<List<Object>, List<Erasure>>();
+    byFork.stream()
+        .flatMap(List::stream)
+        .forEach(one ->
+            alike
+                .computeIfAbsent(List.of(one.name(), one.rule()), _ -> new ArrayList<>())
+                .add(one));
+    var partial = new TreeSet<String>();
+    for (List<Erasure> same : alike.values()) {
+      if (same.size() == byFork.size()) {
+        erasures.computeIfAbsent(dataset, _ -> new ArrayList<>()).add(same.getFirst());
+      } else {
+        partial.add(same.getFirst().name());
+      }
+    }
+    if (!partial.isEmpty()) {
+      leftOut.add(
+          Loss.uncounted(
+              "only some forks have the erasures %s of %s, so they are not saved. Make them again if they are due"
+                  .formatted(partial, dataset)));
+    }
   }
 
   /** A folder with no chain may be of another fork, to which this one's deletions mean nothing. */
@@ -95,9 +132,7 @@ public final class Salvage {
       cut = Math.max(cut, part.cut());
       part.datasets().forEach(dataset -> datasets.merge(dataset.name(), dataset, Salvage::joined));
     }
-    // One fork's erasures would take readings that another has kept.
-    return new Service.Catalog(cut, List.copyOf(datasets.values()))
-        .with(forks.size() == 1 ? forks.getFirst().catalog().erasures() : Map.of());
+    return new Service.Catalog(cut, List.copyOf(datasets.values())).with(erasures);
   }
 
   /** Fallen horizons and losses are numbered within one fork, and so are left out. */
@@ -167,7 +202,23 @@ public final class Salvage {
 
   /** The same, with about so many bytes of tagged rows in memory at a time. */
   public void read(long pieceBytes, Consumer<Export.Page> pages, Consumer<Loss> losses) {
-    forks.forEach(fork -> readFork(fork, pieceBytes, pages, losses));
+    var filters = new HashMap<String, ErasureFilter>();
+    erasures.forEach((dataset, own) -> filters.put(dataset, Erasure.filterOf(own)));
+    var refused = new TreeMap<String, Long>();
+    Consumer<Export.Page> count =
+        page -> {
+          ErasureFilter filter = filters.getOrDefault(page.dataset(), ErasureFilter.NONE);
+          refused.merge(
+              page.dataset(), (long) filter.matching(page.rows()).cardinality(), Long::sum);
+        };
+    forks.forEach(fork -> readFork(fork, pieceBytes, pages.andThen(count), losses));
+    refused.values().removeIf(rows -> rows == 0);
+    refused.forEach((dataset, rows) ->
+        losses.accept(
+            new Loss(
+                "a restore refuses what the erasures of %s match, though files that the ledger here does not know have these. If one was lifted there, recover that folder by itself"
+                    .formatted(dataset),
+                rows)));
     leftOut.forEach(losses);
     setAside.forEach(batch ->
         losses.accept(

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Compares what a {@link Salvage} has found with what a ledger says existed. A tile is whole if
@@ -21,8 +22,11 @@ import java.util.function.Consumer;
  * @param chunks those that were read whole
  */
 record Shortfall(StoredLedger ledger, Map<Integer, Long> checkpoints, Set<ChunkKey> chunks) {
-  void report(Consumer<Loss> losses) {
-    List<Tile> serving = ledger.map().tiles().stream().filter(tile -> !tile.isPlanned()).toList();
+  void report(IntPredicate datasets, Consumer<Loss> losses) {
+    List<Tile> serving =
+        ledger.map().tiles().stream()
+            .filter(tile -> !tile.isPlanned() && datasets.test(tile.shape().dataset()))
+            .toList();
     serving.forEach(tile -> reportFiles(tile, losses));
     reportChunks(serving, losses);
   }
