@@ -344,6 +344,14 @@ final class StatusBuilder {
     return !voters.next().isEmpty() || !Set.copyOf(voters.current()).equals(Set.copyOf(raftVoters));
   }
 
+  /** A replica that was added to spread a closed stream counts once it has the chunks. */
+  private List<NodeId> holders(StreamInfo stream) {
+    List<NodeId> replicas = stream.replicas();
+    return replicas.stream()
+        .filter(node -> replicas.indexOf(node) < Placement.COPIES || heartbeats.hasFetched(node))
+        .toList();
+  }
+
   /** Whether some set is in fewer places than it should have copies. */
   private boolean share(Function<NodeInfo, String> place) {
     int copies = Placement.copies(map);
@@ -356,7 +364,7 @@ final class StatusBuilder {
     return Stream.concat(
             Stream.concat(
                 Stream.of(map.header().voters().current()),
-                map.openStreams().map(StreamInfo::replicas)),
+                map.streams().stream().map(this::holders)),
             ofTiles)
         .anyMatch(set ->
             set.stream().map(map::node).filter(Objects::nonNull).map(place).distinct().count()

@@ -28,6 +28,8 @@ public final class LastHeartbeats {
     @Nullable Heartbeat beat;
     long heardAtNanos;
     long wholeAtNanos;
+    long wholeAtCut;
+    long givenChunksAtCut;
     long loadsAtNanos;
     long asideAtNanos;
     List<String> asideWarnings = List.of();
@@ -90,6 +92,7 @@ public final class LastHeartbeats {
     known.crashLoop.onHeartbeat(watchedNanos, beat.ready());
     known.heardAtNanos = watchedNanos;
     known.wholeAtNanos = beat.whole() ? watchedNanos : known.wholeAtNanos;
+    known.wholeAtCut = beat.whole() ? beat.cut() : known.wholeAtCut;
     known.lacking = new HashSet<>(beat.holdings().lacking());
     known.behind = new HashSet<>(beat.holdings().behind());
     known.verified = new HashSet<>(beat.holdings().verified());
@@ -173,6 +176,16 @@ public final class LastHeartbeats {
     return last(node) instanceof Heartbeat beat
         && !beat.whole()
         && known(node).heardAtNanos - known(node).wholeAtNanos > context.tuning().downNanos();
+  }
+
+  /** Takes the cut that adds the node to a closed stream. */
+  public void onGivenChunks(NodeId node, long cut) {
+    known(node).givenChunksAtCut = cut;
+  }
+
+  /** Whether the node has said that it has synced the closed streams to which it was added. */
+  public boolean hasFetched(NodeId node) {
+    return known(node).wholeAtCut >= known(node).givenChunksAtCut;
   }
 
   /** Whether the node has lately said that its files and the buffer hold all of the tile. */
@@ -317,6 +330,7 @@ public final class LastHeartbeats {
           var known = new Known(new CrashLoop(context.tuning(), watchedNanos));
           known.heardAtNanos = watchedNanos;
           known.wholeAtNanos = watchedNanos;
+          known.givenChunksAtCut = context.view().cut();
           return known;
         });
   }

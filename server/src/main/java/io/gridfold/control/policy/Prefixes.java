@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 
 /**
  * Keeps as many streams open as the write load needs, on the best nodes, and gives the chunks of a
- * closed stream another replica when one is leaving.
+ * closed stream another replica when one is leaving, or when that spreads them further.
  */
 public final class Prefixes implements Policy {
   private final Context context;
@@ -109,15 +109,17 @@ public final class Prefixes implements Policy {
         && zones(stream.replicas(), placement).size() >= zones(fresh, placement).size();
   }
 
-  private static void mend(Draft draft, StreamInfo stream, Placement placement) {
+  /** Until they are trimmed, these may be the only copies of their readings on any disk. */
+  private void mend(Draft draft, StreamInfo stream, Placement placement) {
     var staying =
         stream.replicas().stream().filter(node -> !placement.info(node).isLeaving()).toList();
     NodeId added =
-        staying.size() >= Placement.COPIES
-            ? null
-            : placement.next(
-                staying, node -> !stream.replicas().contains(node), Placement.Measure.STREAMS);
-    if (added != null) {
+        placement.next(
+            staying, node -> !stream.replicas().contains(node), Placement.Measure.STREAMS);
+    if (added != null
+        && (staying.size() < Placement.COPIES
+            || placement.spread(NodeLists.with(staying, added)) > placement.spread(staying))) {
+      heartbeats.onGivenChunks(added, draft.cut);
       draft.streams.put(
           stream.id(),
           new StreamInfo(stream.id(), NodeLists.with(stream.replicas(), added), false));

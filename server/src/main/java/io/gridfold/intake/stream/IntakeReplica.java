@@ -79,9 +79,15 @@ public final class IntakeReplica {
     log.scrub();
   }
 
-  /** Whether the last check found every chunk that this node should hold and can get. */
+  /**
+   * Whether the last check found every chunk that this node should hold and can get, and it has
+   * been added to no closed stream since.
+   */
   public boolean isWhole() {
-    return whole;
+    return whole
+        && context.map().streams().stream()
+            .filter(stream -> !stream.open() && stream.replicas().contains(context.self()))
+            .allMatch(stream -> checks.containsKey(stream.id()));
   }
 
   /**
