@@ -31,7 +31,8 @@ public final class AdminCutHeader {
         new Sending(
             namedBy(exchange),
             exchange.connection.adminCut(),
-            cutIn("Gridfold-Meant-At", exchange)));
+            cutIn("Gridfold-Meant-At", exchange),
+            OlderCommands.isClientOf051(exchange.request.headers())));
   }
 
   /** The request's admin cut, or {@link Changes#ANY_ADMIN_CUT}. */

@@ -47,10 +47,13 @@ public final class OlderCommands {
         "this command is from a release before 0.6.0; run it with the cluster's release");
   }
 
-  /** The client of 0.5.1 gave no version. */
   private static boolean isOlderClient(HttpHeaders request) {
-    return "gridfold-client".equals(request.get(HttpHeaderNames.USER_AGENT))
-        || isClientBefore051(request);
+    return isClientOf051(request) || isClientBefore051(request);
+  }
+
+  /** That one gave no version. */
+  static boolean isClientOf051(HttpHeaders request) {
+    return "gridfold-client".equals(request.get(HttpHeaderNames.USER_AGENT));
   }
 
   private static boolean isClientBefore051(HttpHeaders request) {

@@ -84,6 +84,15 @@ class OlderCommandsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"gridfold-client", "gridfold-client/2", "Java-http-client/25"})
+  void onlyTheClientOf051CountsOnItsDeletionToExpire(String agent) {
+    try (var node = new TestNode()) {
+      send(node, agent, "POST " + SPEED + "/readings", "text/csv").ok();
+      assertEquals(agent.equals("gridfold-client"), node.service.lastSending.countsOnExpiry());
+    }
+  }
+
   @Test
   void evenARefusalSaysThatTheNodeIsNoOlderOne() {
     try (var node = new TestNode()) {
