@@ -16,6 +16,6 @@ After a power cut one machine of three stays dead. In a review of 0.5.1, the two
 Turn it on if no node's disk is ever restored from an image or a snapshot, no copy of a folder runs beside the cluster, and the disks honour `fsync`.
 
 The first design trusted every start. But an empty folder, a log that its voucher shows to be old, and a damaged log are known to have forgotten, so those still wait. The damage is stored as a blank log, or a second start would trust what the first had written afresh.
-`butNoEmptyOrDamagedLogIsTrusted` checks that. Damage to the very last record looks like a torn write, and is not noticed.
+`butNoEmptyOrDamagedLogIsTrusted` checks that. Damage to the very last record looks like a torn write, and was not noticed [until 0.6.1](an-operators-word.md#a-torn-write).
 
 A lone node with the option does not [ask after a reboot](a-lone-founder-asks.md), since it is never an image.

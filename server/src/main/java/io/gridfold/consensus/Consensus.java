@@ -2,6 +2,7 @@ package io.gridfold.consensus;
 
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -35,7 +36,8 @@ public interface Consensus {
    *
    * @param founders the first members; empty on a node that joins later
    * @param snapshotEvery commands between snapshots
-   * @param absent members that an operator has declared lost, and that a start does not wait for
+   * @param absent members that an operator has declared lost, and that a start does not wait for.
+   *     Another thread may take names out
    * @param trustsDisk whether a sole voter may take its log for the newest, with no voucher
    * @param absentAfterNanos when a start on a whole log counts the silent members as absent too
    */
@@ -44,7 +46,7 @@ public interface Consensus {
       List<NodeId> founders,
       long electionTimeoutNanos,
       int snapshotEvery,
-      List<NodeId> absent,
+      Collection<NodeId> absent,
       boolean trustsDisk,
       long absentAfterNanos) {
     public Options {
@@ -89,6 +91,12 @@ public interface Consensus {
   void startOver();
 
   /**
+   * The same, on the log that this start could not read at first, unless a leader has sent entries
+   * meanwhile.
+   */
+  void takeBackLog();
+
+  /**
    * Drops a peer's answer to this start, its vote and its copy, since another process has taken
    * that peer's place.
    */
@@ -108,6 +116,9 @@ public interface Consensus {
 
   /** What an operator must do about old or lost logs, or null. */
   @Nullable String obstacle();
+
+  /** For which other members this one waits before it votes or stands, or null. */
+  @Nullable String awaited();
 
   /** The newest committed members that this node has stored, whether or not it is one of them. */
   Group known();

@@ -64,6 +64,7 @@ final class FrameFile {
   }
 
   private final Disk disk;
+  private final String folder;
   private final String name;
   private final String path;
 
@@ -75,12 +76,16 @@ final class FrameFile {
   /** The length of the file that this one was written over, or 0. */
   private long roomBytes;
 
+  /** The length of what {@link #read} found after the last sound frame. */
+  private long tailBytes;
+
   private boolean whole;
   private @Nullable AtomicFile output;
   private @Nullable FileCheck check;
 
   FrameFile(Disk disk, String folder, String name) {
     this.disk = disk;
+    this.folder = folder;
     this.name = name;
     path = folder + "/" + name;
   }
@@ -104,6 +109,7 @@ final class FrameFile {
       bodies.accept(bytes.range(at + HEADER_BYTES, at + HEADER_BYTES + length));
     }
     whole = at > 0 && at == size;
+    tailBytes = size - at;
     boolean damaged =
         at == 0 || LongStream.range(at, size).anyMatch(later -> bodyLength(bytes, later) > 0);
     return damaged
@@ -188,6 +194,35 @@ final class FrameFile {
     size = bytes;
   }
 
+  /**
+   * Makes the sound frames durable, and lets the next one follow them. It needs no room, and what
+   * is left of the room that the file was written over serves on.
+   */
+  void reopen() {
+    close();
+    disk.persist(path);
+    disk.syncFolder(folder);
+    if (tailBytes > 0) {
+      roomBytes = size;
+      size = soundBytes();
+      tailBytes = 0;
+      check = null;
+      crc.reset();
+      new FileRange(disk, path, 0, size).readInto(crc, size);
+    }
+    output = AtomicFile.reopen(disk, path, size);
+  }
+
+  /** Whether the file goes on after its last sound frame. */
+  boolean hasRoomLeft() {
+    return Math.max(size, roomBytes) > soundBytes();
+  }
+
+  /** Where the last sound frame ends. */
+  long soundBytes() {
+    return size - tailBytes;
+  }
+
   /** Durably adds a frame, with one sync. After a failure the file must be read or replaced. */
   void append(StoredBody body) {
     AtomicFile file = Objects.requireNonNull(output);
@@ -234,6 +269,7 @@ final class FrameFile {
     crc.reset();
     size = 0;
     roomBytes = 0;
+    tailBytes = 0;
     check = null;
   }
 }

@@ -1,5 +1,6 @@
 package io.gridfold.consensus;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.DamagedFileException;
@@ -10,8 +11,8 @@ import io.gridfold.env.Stored;
 import io.gridfold.env.StoredBody;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,9 +22,10 @@ import org.slf4j.LoggerFactory;
  * others are changes to it, so whatever precedes a torn or damaged frame is a state that the member
  * once had: an old disk, which every start allows for.
  *
- * <p>A sole voter has nobody to ask whether its disk is old, and a damaged last frame looks like a
- * torn one. So after each sync of the log it adds the last index to {@code reach}, and syncs that
- * before anything is acknowledged. Owned by the consensus loop.
+ * <p>A sole voter has nobody to ask whether its disk is old, a member that trusts its disk may not
+ * wait to, and a damaged last frame looks like a torn one. So after each sync of the log those add
+ * its last index and its length to {@code reach}, and sync that before anything is acknowledged.
+ * Owned by the consensus loop.
  */
 final class RaftLogFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftLogFile.class);
@@ -54,13 +56,15 @@ final class RaftLogFile {
    *
    * @param known the newest members known to be committed; the log may not have reached them
    * @param blank the member started with no log, and has not caught up since
+   * @param doubted the log may have lost a synced frame, and the member has not caught up since
    */
   record Standing(
       @JsonProperty("founders") List<NodeId> founders,
       @JsonProperty("term") int term,
       @JsonProperty("votedFor") @Nullable NodeId votedFor,
       @JsonProperty("known") Group known,
-      @JsonProperty("blank") boolean blank) {}
+      @JsonProperty("blank") boolean blank,
+      @JsonProperty("doubted") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean doubted) {}
 
   /** One atomic change: the log is cut off before {@code fromIndex}, and the entries follow. */
   record Frame(
@@ -204,13 +208,37 @@ final class RaftLogFile {
     }
   }
 
-  /** An index that a sole voter's log has reached, or 0. */
+  /** An index that the log has reached, or 0. */
   long readReach() {
-    var last = new MutableLong();
+    return readReached()[0];
+  }
+
+  /** That index, and the log's length then, which releases before 0.6.1 left out. */
+  private long[] readReached() {
+    var last = new long[2];
     reach.read(
         disk.list(FOLDER),
-        body -> last.set((long) body.readInt() << 32 | Integer.toUnsignedLong(body.readInt())));
-    return last.get();
+        body -> {
+          var bytes = new byte[last.length * Long.BYTES];
+          body.readFully(bytes);
+          ByteBuffer.wrap(bytes).asLongBuffer().get(last);
+        });
+    return last;
+  }
+
+  /**
+   * Whether the log that was read, and ends at this index, may have lost a frame that had been
+   * synced. A bad tail counts as torn only if {@code reach} ends just where that begins.
+   */
+  boolean mayHaveLostFrames(long lastIndex) {
+    int order;
+    try {
+      order = Arrays.compare(new long[] {lastIndex, log.soundBytes()}, readReached());
+    } catch (DamagedFileException _) {
+      order = 1;
+    }
+    boolean badTail = log.size() > log.soundBytes();
+    return damage != null || order < 0 || (badTail && (order > 0 || !reach.wasWhole()));
   }
 
   /**
@@ -249,6 +277,20 @@ final class RaftLogFile {
     spendTrust();
   }
 
+  /**
+   * Whether the log may go on where it ends, if there is no room to replace it. That takes room of
+   * its own, since a log that is never replaced would use up the disk's reserve.
+   */
+  boolean canReopen() {
+    return damage == null && log.hasRoomLeft();
+  }
+
+  void reopen() {
+    log.reopen();
+    firstFrameBytes = log.size();
+    spendTrust();
+  }
+
   /** Durably adds a change. */
   void append(Frame change) {
     log.append(StoredBody.of(change));
@@ -256,12 +298,25 @@ final class RaftLogFile {
 
   /** Durably records where the synced log ends. */
   void reach(long index) {
-    var body = StoredBody.ofBytes(ByteBuffer.allocate(Long.BYTES).putLong(index).array());
+    var body =
+        StoredBody.ofBytes(
+            ByteBuffer.allocate(2 * Long.BYTES).putLong(index).putLong(log.size()).array());
     if (reaching) {
       reach.append(body);
     } else {
       reach.replace(body);
       reaching = true;
+    }
+  }
+
+  /** The same, but without room the file goes, since it would vouch for an earlier end. */
+  void reachIfRoom(long index) {
+    try {
+      reach(index);
+    } catch (DiskFullException _) {
+      reach.close();
+      reaching = false;
+      delete(REACH);
     }
   }
 

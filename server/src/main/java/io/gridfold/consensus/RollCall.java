@@ -172,6 +172,22 @@ final class RollCall {
             .formatted(lost, self);
   }
 
+  /** See {@link Consensus#awaited}. */
+  @Nullable String awaited() {
+    if (raft.state().leader() != null && guard.settled()) {
+      return null;
+    }
+    List<NodeId> silent = guard.settled() ? List.of() : guard.awaited(latest());
+    if (!silent.isEmpty()) {
+      return "It has yet to hear from " + silent;
+    }
+    List<NodeId> ahead = guard.aheadOf(last());
+    return ahead.isEmpty()
+        ? null
+        : "Only a member with a log as long as that of %s may lead, so look there first, as for a full disk"
+            .formatted(ahead);
+  }
+
   private void explainWait() {
     if (obstacle() instanceof String obstacle) {
       LOG.error("Not ready: {}.", obstacle);

@@ -40,9 +40,16 @@ public record StoredLog(
   public static StoredLog read(Disk disk) {
     var log = new Log(disk, List.of());
     boolean kept = log.file().isKeeping() && log.file().readError() == null && log.lastIndex() == 0;
-    if (kept) {
-      log = Log.kept(disk);
-    }
+    return of(kept ? Log.kept(disk) : log, kept);
+  }
+
+  /** The log that a start has put aside, or null unless there is one that can now be read. */
+  public static @Nullable StoredLog readKept(Disk disk) {
+    Log log = Log.kept(disk);
+    return log.file().isKeeping() && log.file().readError() == null ? of(log, true) : null;
+  }
+
+  private static StoredLog of(Log log, boolean kept) {
     Snapshot snapshot = log.snapshot();
     return new StoredLog(
         snapshot == null ? null : snapshot.state(),

@@ -40,15 +40,23 @@ public final class AtomicFile implements AutoCloseable {
    * needs no room on the disk until its end, and leaves the rest of its bytes as they are.
    */
   public static AtomicFile inRoom(Disk disk, String path) {
-    return new AtomicFile(disk, path, path + ROOM, new Overwriter(disk.edit(path + ROOM)));
+    return new AtomicFile(disk, path, path + ROOM, new Overwriter(disk.edit(path + ROOM), 0));
+  }
+
+  /** The file itself, as after a commit. What is appended goes over its bytes from this offset. */
+  public static AtomicFile reopen(Disk disk, String path, long offset) {
+    var file = new AtomicFile(disk, path, path, new Overwriter(disk.edit(path), offset));
+    file.committed = true;
+    return file;
   }
 
   private static final class Overwriter implements Disk.Output {
     private final Disk.Editor editor;
     private long offset;
 
-    Overwriter(Disk.Editor editor) {
+    Overwriter(Disk.Editor editor, long offset) {
       this.editor = editor;
+      this.offset = offset;
     }
 
     @Override

@@ -19,7 +19,7 @@ final class Addresses {
   private final Context context;
   private final Contacts contacts;
   private final String own;
-  private final long loggedCut;
+  private long loggedCut;
 
   /** The map at the end of the folder's log, until the view has come that far. */
   private @Nullable ClusterMap logged;
@@ -35,6 +35,13 @@ final class Addresses {
     this.context = context;
     this.contacts = contacts;
     this.own = own;
+  }
+
+  /** Takes a log that could not be read at first. */
+  void recall(PeerGate.Remembered folder) {
+    logged = folder.map();
+    loggedCut = folder.cut();
+    offer();
   }
 
   String own() {

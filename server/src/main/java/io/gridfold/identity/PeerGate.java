@@ -53,12 +53,13 @@ public final class PeerGate {
   private final OwnCluster cluster;
   private final OwnName name;
   private final Addresses addresses;
-  private final TrialWatch trials;
+  private final Absent absent;
   private final RaftFence fence;
   private final Sightings sightings;
   private final NameHolders holders;
   private final Founding founding;
   private final Growth growth;
+  private TrialWatch trials;
   private Network.Receiver roles = (_, _, _) -> {};
 
   /**
@@ -71,15 +72,17 @@ public final class PeerGate {
       String address,
       Remembered remembered,
       boolean staysAlone,
+      Absent absent,
       Function<BiConsumer<NodeId, ConsensusMessage>, Consensus> raft) {
     this.context = context;
     this.contacts = contacts;
+    this.absent = absent;
     notices = new Notices(context.loop());
     cluster = new OwnCluster(context, notices, remembered.clusterId());
     name = new OwnName(context, cluster, notices, address);
     addresses = new Addresses(context, contacts, address, remembered);
     trials = new TrialWatch(context, addresses, remembered, () -> consensus().known());
-    fence = new RaftFence(context, cluster, name, remembered.starts(), trials::wrap, raft);
+    fence = new RaftFence(context, cluster, name, absent, remembered.starts(), this::wrap, raft);
     sightings = new Sightings(context, contacts, cluster, name, addresses, fence::members);
     holders = new NameHolders(context, cluster, this::fromHolder, fence::onHolder);
     founding = new Founding(context, contacts, cluster, fence.consensus);
@@ -87,7 +90,19 @@ public final class PeerGate {
     context.view().onAdvance(name::onAdvance);
     context.view().onAdvance(cluster::onAdvance);
     context.view().onAdvance(addresses::onAdvance);
+    context.view().onAdvance(() -> absent.onMap(context.map(), trials.folderCut()));
     context.feed().onLevel(addresses::onEntries);
+  }
+
+  private IdentityMessage wrap(NodeId to, Greeting greeting) {
+    return trials.wrap(to, greeting);
+  }
+
+  /** Goes on as if the start had read this from its log, which it could not. */
+  public void takeBackLog(Remembered remembered) {
+    addresses.recall(remembered);
+    trials = new TrialWatch(context, addresses, remembered, () -> consensus().known());
+    fence.takeBackLog();
   }
 
   /** An id as clients see it, or null for 0. */
@@ -136,6 +151,7 @@ public final class PeerGate {
 
   private void fromHolder(NodeId from, long process, Message message) {
     context.peers().heard(from);
+    absent.onReturn(from);
     switch (message) {
       case ConsensusMessage raft -> fence.receive(from, process, raft);
       case Whereabouts news -> sightings.onWhereabouts(from, news);
@@ -242,6 +258,9 @@ public final class PeerGate {
     }
     String waits =
         "this node waits to join its cluster; check that the ledger's members run and can be reached, and what their /readyz says";
+    if (!addresses.isDisplaced() && fence.consensus.awaited() instanceof String awaited) {
+      return waits + ". " + awaited + adviceOnAbsent();
+    }
     if (addresses.isDisplaced()) {
       return waits
           + ". It was given none of the addresses that its folder remembers, so it dials only "
@@ -253,6 +272,11 @@ public final class PeerGate {
             + addresses.own()
             + "`"
         : waits;
+  }
+
+  /** See {@link Absent#advice}. */
+  public String adviceOnAbsent() {
+    return absent.advice();
   }
 
   /** What an operator should look at, in sentences. */

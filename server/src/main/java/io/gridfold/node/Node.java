@@ -8,6 +8,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Env;
 import io.gridfold.env.Message;
 import io.gridfold.env.Tuning;
+import io.gridfold.identity.Absent;
 import io.gridfold.identity.IdentityMessage;
 import io.gridfold.identity.PeerGate;
 import io.gridfold.identity.Start;
@@ -47,13 +48,13 @@ public final class Node {
    */
   private static final int REREAD_SECONDS = 10;
 
-  private record Recalled(PeerGate.Remembered remembered, Stamps stamps, boolean staysAlone) {}
+  private record Recalled(
+      PeerGate.Remembered remembered, Stamps stamps, boolean staysAlone, Absent absent) {}
 
   private final Env env;
   private final NodeConfig config;
   private final Function<Recalled, RunningNode> maker;
   private final NodeService service;
-  private @Nullable RunningNode running;
 
   public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
     this.env = env;
@@ -66,6 +67,7 @@ public final class Node {
                 recalled.remembered,
                 recalled.stamps,
                 recalled.staysAlone,
+                recalled.absent,
                 tuning,
                 settings);
     service = new NodeService(env);
@@ -121,10 +123,37 @@ public final class Node {
                 env.loop().schedule(Tuning.SECONDS, () -> start(watcher, failedReads + 1));
                 return;
               }
-              running = maker.apply(recalled);
+              RunningNode running = maker.apply(recalled);
               running.watchLedger(watcher);
               running.start();
               service.open(running);
+              if (failedReads >= REREAD_SECONDS) {
+                readAgainLater(running, recalled.stamps, 1);
+              }
+            });
+  }
+
+  /** If most members have gone on without their logs, nobody can send them one. */
+  private void readAgainLater(RunningNode running, Stamps stamps, int seconds) {
+    if (running.isWaiting()) {
+      env.loop().schedule(seconds * Tuning.SECONDS, () -> readAgain(running, stamps));
+    }
+  }
+
+  private void readAgain(RunningNode running, Stamps stamps) {
+    env.loop()
+        .<PeerGate.@Nullable Remembered>offload(
+            env.io(),
+            () ->
+                StoredLog.readKept(env.disk()) instanceof StoredLog log
+                    ? remembered(log, stamps)
+                    : null,
+            remembered -> {
+              if (remembered != null && running.isWaiting()) {
+                LOG.info("ledger/log can be read again, so this node takes it back");
+                running.admission.takeBackLog(remembered);
+              }
+              readAgainLater(running, stamps, remembered == null ? 1 : REREAD_SECONDS);
             });
   }
 
@@ -140,7 +169,7 @@ public final class Node {
         return null;
       }
       LOG.error(
-          "{}. This node goes on without it. If the ledger finds no leader, restart the node once the file can be read.",
+          "{}. This node goes on without it, and tries it again until a leader has sent the log.",
           error.getMessage());
     }
     log.handToMember(env.disk());
@@ -149,24 +178,27 @@ public final class Node {
 
   /** A node must know its folder's cluster and fork before it says a word to any peer. */
   private Recalled remember(StoredLog log) {
-    var ledger = new StoredLedger(log);
     var stamps = new Stamps(env.disk());
+    PeerGate.Remembered remembered = remembered(log, stamps);
     boolean staysAlone =
         StayAlone.settle(
             env.disk(),
             config.assurances().staysAlone(),
             !config.contacts().seeds().isEmpty(),
-            log.group().voters().size() > 1 || ledger.map().nodes().size() > 1);
+            log.group().voters().size() > 1 || remembered.map().nodes().size() > 1);
     return new Recalled(
-        new PeerGate.Remembered(
-            readClusterId(),
-            Start.read(env.disk()),
-            ledger.cut(),
-            ledger.map(),
-            log.group(),
-            stamps.of(FolderPart.LEDGER)),
-        stamps,
-        staysAlone);
+        remembered, stamps, staysAlone, Absent.read(env, config.assurances().absent()));
+  }
+
+  private PeerGate.Remembered remembered(StoredLog log, Stamps stamps) {
+    var ledger = new StoredLedger(log);
+    return new PeerGate.Remembered(
+        readClusterId(),
+        Start.read(env.disk()),
+        ledger.cut(),
+        ledger.map(),
+        log.group(),
+        stamps.of(FolderPart.LEDGER));
   }
 
   private long readClusterId() {

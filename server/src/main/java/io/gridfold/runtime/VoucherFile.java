@@ -67,8 +67,12 @@ public final class VoucherFile implements Voucher, Closeable {
 
   private final RandomAccessFile file;
 
-  private VoucherFile(RandomAccessFile file) {
+  /** When an earlier process last wrote to it. */
+  private final Instant lastRun;
+
+  private VoucherFile(RandomAccessFile file, Instant lastRun) {
     this.file = file;
+    this.lastRun = lastRun;
   }
 
   /**
@@ -101,6 +105,8 @@ public final class VoucherFile implements Voucher, Closeable {
       voucher = Voucher.onHeap();
       place = VoucherPlace.nowhere();
     }
+    TrustedFile.dropIfOld(
+        dataFolder, voucher instanceof VoucherFile kept ? kept.lastRun : Instant.MIN);
     return VoucherPlace.differs(dataFolder, Files.readString(BOOT_ID).strip(), place)
         ? new Moved(voucher)
         : voucher;
@@ -144,13 +150,14 @@ public final class VoucherFile implements Voucher, Closeable {
         file.close();
         return null;
       }
-      if (!labelOf(file).equals(label)) {
-        // This takes all the room at once, so no later write can lack it.
-        file.setLength(0);
-        file.write(new byte[LABEL_OFFSET]);
-        file.write(label.getBytes(UTF_8));
+      if (labelOf(file).equals(label)) {
+        return new VoucherFile(file, Files.getLastModifiedTime(path).toInstant());
       }
-      return new VoucherFile(file);
+      // This takes all the room at once, so no later write can lack it.
+      file.setLength(0);
+      file.write(new byte[LABEL_OFFSET]);
+      file.write(label.getBytes(UTF_8));
+      return new VoucherFile(file, Instant.MIN);
     } catch (IOException e) {
       file.close();
       throw e;

@@ -77,7 +77,7 @@ class GuardTest {
     return new Guard(
         new Consensus.Options(A, group.voters(), 1, 1, List.of(), false, Long.MAX_VALUE),
         BOOT,
-        new RaftLogFile.Standing(group.voters(), 1, null, group, blank),
+        new RaftLogFile.Standing(group.voters(), 1, null, group, blank, false),
         proven);
   }
 

@@ -55,6 +55,33 @@ class VoucherFileTest {
   }
 
   @Test
+  void anOperatorsWordCountsOnlyAtTheStartThatItWasMadeFor(@TempDir Path image) throws IOException {
+    Files.createDirectory(data.resolve("ledger"));
+    Files.createFile(data.resolve("ledger/log"));
+    Path word = Files.createFile(data.resolve("ledger/trusted"));
+    FileTime made = Files.getLastModifiedTime(word);
+    start(data);
+    assertTrue(Files.exists(word));
+
+    Path voucher = memory.resolve("gridfold-" + Files.getAttribute(data, "unix:uid"));
+    Files.setLastModifiedTime(
+        voucher.resolve(VoucherFile.nameOf(data)), FileTime.from(made.toInstant().plusSeconds(1)));
+    start(data);
+    assertFalse(Files.exists(word), "it is from before the last run");
+
+    Files.createDirectory(image.resolve("ledger"));
+    Files.createFile(image.resolve("ledger/log"));
+    word = Files.createFile(image.resolve("ledger/trusted"));
+    Files.setLastModifiedTime(word, FileTime.from(made.toInstant().minusSeconds(1)));
+    start(image);
+    assertFalse(Files.exists(word), "it came with the copy");
+  }
+
+  private void start(Path folder) throws IOException {
+    ((VoucherFile) VoucherFile.of(memory, folder, "a", "here", true)).close();
+  }
+
+  @Test
   void aCopyElsewhereHasNoneAndNorHasAnotherNodeInTheSamePlace() throws IOException {
     leave(data);
     assertEquals(0, numbersLeft(data.resolve("copy")));

@@ -8,6 +8,7 @@ import io.gridfold.identity.IdentityMessage.Greeting;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.cut.LedgerView;
 import io.gridfold.peer.Peers;
+import java.util.List;
 
 /** Consensus behind a node's {@link RaftFence}, with nothing else of the node. */
 public final class FencedRaft {
@@ -26,6 +27,7 @@ public final class FencedRaft {
             context,
             cluster,
             new OwnName(context, cluster, notices, ""),
+            Absent.read(env, List.of()),
             Start.read(env.disk()),
             (_, greeting) -> greeting,
             send -> Consensus.start(env, options, machine, send));

@@ -39,7 +39,6 @@ final class FullDiskRebootTest {
   }
 
   @Test
-  @ExpectedToFail("they do not serve")
   void twoServeThoughTheFullOnesLogIsLonger() {
     var scene = new Scene(1, Scene.oneTile().with("reserveBytes", 1L << 16), 3);
     Member full = scene.rig.health().inLedger("leader").getFirst();
@@ -60,6 +59,26 @@ final class FullDiskRebootTest {
     full.host().disk().makeRoom();
     scene.finish();
     assertTrue(served, "they do not serve");
+  }
+
+  @Test
+  void ifItHasKeptNoRoomTheyNameIt() {
+    var scene = new Scene(1, Scene.oneTile().with("reserveBytes", 1L << 16), 3);
+    Member full = scene.rig.health().inLedger("leader").getFirst();
+    scene.feed(full, 2 * SECONDS);
+    scene.swallow((_, message) -> message instanceof ConsensusMessage);
+    scene.feed(full, 200 * MILLIS);
+    scene.nodes().forEach(node -> node.host().losePower());
+    scene.swallow((_, _) -> false);
+    full.host().disk().loseFile("ledger/log-room");
+    keepFull(scene, full.host());
+    scene.world.runFor(10 * SECONDS);
+    for (Member node : scene.nodes()) {
+      assertTrue(node.waitsWith(node.equals(full) ? "the disk is full" : "of [" + full + "] may"));
+    }
+    filling = false;
+    full.host().disk().makeRoom();
+    scene.finish();
   }
 
   private void keepFull(Scene scene, Host host) {

@@ -135,6 +135,44 @@ final class KnownOutagesTest {
     scene.finish();
   }
 
+  /** A crash can leave only the second. The third is a last record that a repair has cut off. */
+  @ParameterizedTest
+  @ValueSource(strings = {"flipped", "torn", "cut off"})
+  void aDamagedLastRecordDoesNotPassForATornOne(String end) {
+    for (Member node : scene.nodes()) {
+      node.assure(new Assurances(List.of(), true, false));
+      node.host().crash();
+      health.await();
+    }
+    scene.write(leader, scene.newReadings(20));
+    scene.awaitTrim();
+    scene.world.network().isolate(List.of(leader.host()));
+    scene.write(other, scene.newReadings(5));
+    long lastRecord = other.host().disk().sizeBytes("ledger/log");
+    scene.write(other, scene.newReadings(5));
+    long size = other.host().disk().sizeBytes("ledger/log");
+    trustDisksAndLoseTheThird();
+    scene.world.network().heal();
+    other
+        .host()
+        .start(env -> {
+          try (Disk.Editor log = env.disk().edit("ledger/log")) {
+            switch (end) {
+              case "flipped" -> log.write(size - 4, List.of(new byte[] {1, 2, 3, 4}));
+              case "torn" -> log.write(size, List.of(new byte[] {0, 0, 1, 0, 5, 6, 7, 8, 9}));
+              default -> log.truncate(lastRecord);
+            }
+            log.sync();
+          }
+        });
+    other.host().crash();
+    for (int start = 0; start < 2; start++) {
+      assertEquals(end.equals("torn"), scene.world.runUntil(leader::serves, 60 * SECONDS));
+      other.host().reboot();
+    }
+    scene.finish();
+  }
+
   private void trustDisksAndLoseTheThird() {
     scene.rig.cluster().holdDown(third);
     for (Member node : scene.nodes()) {

@@ -367,9 +367,11 @@ class TwoFullDisksTest {
     assertTrue(gateway.isReady());
   }
 
-  /** The room that a member keeps for its log serves only the process that first needs it. */
+  /**
+   * The room that a member keeps for its log also serves the processes after the one that first
+   * needs it.
+   */
   @Test
-  @ExpectedToFail("nothing is served")
   void twoMembersWithNoByteLeftMayRestartInTurn() {
     scene = new Scene(1, SETTINGS, 3);
     Member gateway = takeEveryByteOfTwoOfThreeMembers();

@@ -3,6 +3,7 @@ package io.gridfold.sim;
 import static io.gridfold.env.Tuning.SECONDS;
 import static io.gridfold.sim.ForkScene.LIVE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.cluster.Member;
 import java.io.IOException;
@@ -76,7 +77,6 @@ final class UnreadableLogTest {
   }
 
   @Test
-  @ExpectedToFail("does not answer")
   void aMajorityServesWithNoRestartOnceALongErrorHasPassed() {
     var scene = new ForkScene(1, 3);
     List<Member> two = scene.nodes.subList(0, 2);
@@ -84,6 +84,43 @@ final class UnreadableLogTest {
     scene.world.runFor(20 * SECONDS);
     two.forEach(UnreadableLogTest::endTheError);
     scene.assertServe(scene.nodes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2, false", "3, 2, false", "3, 3, false", "3, 3, true", "5, 3, true"})
+  void soItDoesWhateverItsSizeAndSaysWhyItWaits(int nodes, int struck, boolean reboot) {
+    var scene = new ForkScene(1, nodes);
+    List<Member> some = scene.nodes.subList(0, struck);
+    for (Member node : some) {
+      restart(node, reboot);
+      node.host().disk().makeUnreadable("ledger/log");
+    }
+    scene.world.runFor(20 * SECONDS);
+    assertTrue(some.getFirst().waitsWith("goes on by itself once the file can be read"));
+    some.forEach(UnreadableLogTest::endTheError);
+    scene.assertServe(scene.nodes);
+    scene.health.await();
+    assertEquals(List.of(), scene.stops);
+  }
+
+  /** The other's error passes last, so the trial's log is never replaced by a leader's. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aTrialsLogThatIsTakenBackIsKeptOutAsAtAStart(int laterSeconds) {
+    var scene = new ForkScene(1, 2);
+    scene.nodes.forEach(scene::stop);
+    ForkScene.putBack(scene.nodes.getLast(), ".*", scene.runTrial(0).getLast(), true);
+    scene.nodes.forEach(UnreadableLogTest::rebootWithTheError);
+    scene.nodes.forEach(scene.cluster::release);
+    scene.world.runFor(20 * SECONDS);
+    endTheError(scene.nodes.getLast());
+    scene.world.runFor(laterSeconds * SECONDS);
+    endTheError(scene.nodes.getFirst());
+    for (int second = 0; second < 5; second++) {
+      scene.world.runFor(SECONDS);
+      scene.nodes.forEach(one -> assertEquals(scene.due, scene.sum(one).orElse(scene.due)));
+    }
+    assertTrue(scene.nodes.getFirst().waitsWith("never made"));
   }
 
   @Test

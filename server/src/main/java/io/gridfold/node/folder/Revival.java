@@ -12,6 +12,7 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.cut.LedgerMachine;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.Voters;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,7 +43,7 @@ public final class Revival {
   private final FolderKeeper keeper;
 
   private final Sequencer sequencer;
-  private final List<NodeId> absent;
+  private final Collection<NodeId> absent;
   private final Pacer asker;
   private List<NodeId> voters = List.of();
   private boolean leads;
@@ -68,7 +69,7 @@ public final class Revival {
       PeerGate admission,
       FolderKeeper keeper,
       Sequencer sequencer,
-      List<NodeId> absent) {
+      Collection<NodeId> absent) {
     this.context = context;
     this.machine = machine;
     this.admission = admission;

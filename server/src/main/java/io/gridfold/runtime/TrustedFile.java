@@ -1,0 +1,53 @@
+package io.gridfold.runtime;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds {@code ledger/trusted} to the one start that it was made for. An image keeps the file, and
+ * only its time shows that it was made for another. A wrong clock can at worst make a start ask.
+ */
+final class TrustedFile {
+  private static final Logger LOG = LoggerFactory.getLogger(TrustedFile.class);
+
+  /** A snapshot of a volume that is mounted on another machine shows nothing but its age. */
+  private static final Duration LIFE = Duration.ofHours(1);
+
+  private TrustedFile() {}
+
+  /**
+   * Deletes the file if it is older than the boot, the last run on this path, or the log's arrival
+   * in the folder.
+   */
+  static void dropIfOld(Path dataFolder, Instant lastRun) throws IOException {
+    Path file = dataFolder.resolve("ledger/trusted");
+    Path log = dataFolder.resolve("ledger/log");
+    if (!Files.exists(file) || !Files.exists(log)) {
+      return;
+    }
+    Instant now = Instant.now();
+    Instant arrival =
+        Files.readAttributes(log, BasicFileAttributes.class).creationTime().toInstant();
+    Instant made = Files.getLastModifiedTime(file).toInstant();
+    if (Stream.of(now.minus(LIFE), now.minus(uptime()), lastRun, arrival)
+        .anyMatch(made::isBefore)) {
+      Files.delete(file);
+      LOG.warn(
+          "ledger/trusted is deleted, since it was not made for this start: it is from {}, and so from before the last run,"
+              + " a reboot or a copy of this folder, or over an hour old. Create it again if this start asks for it.",
+          made);
+    }
+  }
+
+  private static Duration uptime() throws IOException {
+    String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
+    return Duration.parse("PT" + seconds + "S");
+  }
+}
