@@ -64,7 +64,8 @@ export function chart(parent, lines) {
       width: 300,
       height: height(),
       cursor: { drag: { x: false }, y: false },
-      scales: { y: { range } },
+      // uPlot would widen a single time by years.
+      scales: { x: { range: (_, from, to) => [from < to ? from : to - 60, to] }, y: { range } },
       series: [
         { label: "at", value: pointedOrLast((seconds) => clock(1000 * seconds)) },
         ...lines.map((line) => ({

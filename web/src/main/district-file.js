@@ -13,17 +13,18 @@ const MOST_BYTES = 64 * 2 ** 20;
 const USUAL_RADIUS_METRES = 25;
 const WGS_84 = /CRS:?8[34]|WGS ?84$/i;
 
-/** @type {DistrictFile | null} */
-let kept = JSON.parse(sessionStorage.getItem(KEY) ?? "null");
+/** @type {DistrictFile | null} Only the last one outlives a reload. */
+const stored = JSON.parse(sessionStorage.getItem(KEY) ?? "null");
+const kept = new Map(stored ? [[stored.id, stored]] : []);
 
 /** The file that the URL names, if this tab has it. */
-export const chosenFile = () => (kept?.id === state.file ? kept : null);
+export const chosenFile = () => kept.get(state.file) ?? null;
 
 export const chosenDistrict = () => chosenFile()?.districts[Number.parseInt(state.district)];
 
 /** @param {DistrictFile} file */
 export function keep(file) {
-  kept = file;
+  kept.set(file.id, file);
   try {
     sessionStorage.setItem(KEY, JSON.stringify(file));
   } catch {

@@ -7,7 +7,7 @@ import { figure, summary } from "./format.js";
 import { keepFresh } from "./freshness.js";
 import { showLegend } from "./legend.js";
 import { ranking } from "./ranking.js";
-import { NO_REGION } from "./shapes.js";
+import { chosenShape, NO_REGION } from "./shapes.js";
 import { follow, go, READINGS, state, timeBounds, valueBounds } from "./state.js";
 import { tooltipOn } from "./tooltip.js";
 
@@ -132,7 +132,7 @@ export function showDistricts(map) {
   });
 
   element("districts-close").addEventListener("click", () => {
-    go({ file: "", district: "" });
+    go({ file: "", district: "", where: chosenShape() ? state.where : "" });
     element("districts-open").focus();
   });
   return () => (drawn.length > 0 ? group.getBounds() : null);

@@ -29,12 +29,15 @@ export function showDrawing(map) {
   let kind = null;
   /** @type {L.LatLng[]} */
   let points = [];
+  /** @type {L.LatLng | undefined} Where the sketch reaches, beyond the points that are set. */
+  let sketched;
 
   /** @type {(kind: Kind, points: L.LatLng[]) => import("./shapes.js").Shape} */
-  const shapeOf = (kind, points) => ({ kind, points, metres: field("reach").valueAsNumber || 50 });
+  const shapeOf = (kind, points) => ({ kind, points, metres: Number(field("reach").defaultValue) });
 
   /** @param {L.LatLng[]} next where the pointer is, if it shows */
   function show(...next) {
+    [sketched] = next;
     sketch(kind && points.length > 0 ? shapeOf(kind, [...points, ...next]) : null);
     dots.clearLayers();
     for (const point of points) {
@@ -101,8 +104,9 @@ export function showDrawing(map) {
     if (!kind || event.target !== surface) return;
     if (event.key === " ") add(map.getCenter());
     if (event.key === "Enter") {
-      // The sketch already reaches to the middle, so that serves as a last point that is lacking.
-      if (points.length === fewestPoints(kind) - 1) add(map.getCenter());
+      // The middle is the last point if one is lacking, or if the sketch reaches there.
+      const lacking = fewestPoints(kind) - points.length;
+      if (lacking === 1 || (lacking < 1 && sketched?.equals(map.getCenter()))) add(map.getCenter());
       finish();
     }
     if (event.key === "Backspace" && points.pop()) show();

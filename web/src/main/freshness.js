@@ -23,6 +23,8 @@ const sources = new Set();
 const shown = new Map();
 /** What the red bar says, if it shows. */
 let trouble = "";
+/** @type {number | undefined} The oldest answer on the screen when that trouble began. */
+let staleSince;
 
 /**
  * Runs a task again and again until the signal ends it. Trouble that the page is in lasts until the
@@ -77,9 +79,12 @@ function show() {
   document.body.className = worst ? "stale" : live ? "fresh" : old ? "old" : "";
   element("stale").hidden = !worst;
   if (worst) {
-    const at = shown.get(worst.part)?.at;
-    const since = at ? ` since ${clock(at)}` : "";
+    const times = all.flatMap(({ part }) => shown.get(part)?.at ?? []);
+    staleSince ??= times.length > 0 ? Math.min(...times) : undefined;
+    const since = staleSince ? ` since ${clock(staleSince)}` : "";
     setText(element("stale"), `Not fresh${since}: ${trouble}. Trying again.`);
+  } else {
+    staleSince = undefined;
   }
   const isFixed = state.view === "map" && range() === "between" && state.to !== "";
   const sound = isFixed ? "Fixed time" : "Live";

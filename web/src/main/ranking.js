@@ -2,7 +2,7 @@
 import { measure } from "./colours.js";
 import { element, field, make, setText } from "./dom.js";
 import { figure, readings } from "./format.js";
-import { follow, state } from "./state.js";
+import { follow, go, state } from "./state.js";
 
 /** @typedef {{name: string, figures: import("./api.js").Figures | undefined, colour: string}} Entry */
 
@@ -20,7 +20,7 @@ export function ranking(choose) {
   let rows = new Map();
 
   function show() {
-    const sign = field("ranking-order").value === "lowest" ? 1 : -1;
+    const sign = state.order === "lowest" ? 1 : -1;
     const sought = field("ranking-search").value.trim().toLocaleLowerCase();
     const ranked = entries
       .map((entry, index) => {
@@ -62,7 +62,13 @@ export function ranking(choose) {
   }
 
   follow(["file"], () => (field("ranking-search").value = ""));
-  field("ranking-order").addEventListener("change", show);
+  follow(["order"], () => {
+    field("ranking-order").value = state.order;
+    show();
+  });
+  field("ranking-order").addEventListener("change", () =>
+    go({ order: field("ranking-order").value }),
+  );
   field("ranking-search").addEventListener("input", show);
   return (given) => {
     entries = given;

@@ -45,7 +45,8 @@ export function regionChart(place, signal) {
     const averages = line("avg");
     const [[start = 0] = [], [end = 0] = []] = [averages[0], averages.at(-1)];
     const lines = [averages, line("max"), earlier.filter(([at]) => at >= start && at <= end)];
-    const first = Math.min(...lines.map((all) => all.find(([, y]) => y !== null)?.[0] ?? end));
+    const firsts = lines.flatMap((all) => all.find(([, y]) => y !== null)?.[0] ?? []);
+    const first = firsts.length > 0 ? Math.min(...firsts) : start;
     plot(lines.map((all) => all.filter(([at]) => at >= first)));
   }
 

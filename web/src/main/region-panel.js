@@ -33,7 +33,10 @@ export function showRegionPanel() {
       .filter(Boolean)
       .join(" · ");
     element("reach-label").hidden = shape?.kind !== "corridor";
-    if (shape?.kind === "corridor") field("reach").value = `${shape.metres}`;
+    if (shape?.kind === "corridor") {
+      // The next corridor begins with the last width that was in force.
+      field("reach").value = field("reach").defaultValue = `${shape.metres}`;
+    }
     judgeReach();
     showRefusal("");
     showFigures(undefined);
@@ -53,7 +56,7 @@ export function showRegionPanel() {
 
   element("region-close").addEventListener("click", () => {
     const shape = chosenShape();
-    go(NO_REGION);
+    go({ ...NO_REGION, where: state.file && state.where });
     element(shape ? `draw-${shape.kind}` : "ranking-order").focus();
   });
 }

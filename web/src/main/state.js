@@ -28,6 +28,8 @@ const DEFAULTS = {
   file: "",
   /** The index of a feature in that file. */
   district: "",
+  /** Which end of the file's ranking comes first. */
+  order: "lowest",
 };
 
 /** @typedef {keyof typeof DEFAULTS} Key */
@@ -52,6 +54,7 @@ const CHOICES = {
   view: ["map", "cluster"],
   range: [...LIVE_SECONDS.keys(), "all", "between"],
   colour: ["avg", "max", "min", "count"],
+  order: ["lowest", "highest"],
 };
 
 export const state = readUrl();

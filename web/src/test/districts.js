@@ -245,6 +245,8 @@ export function testDistricts() {
     await drop(page, zips(null, square(1), square(2)));
     await ranks(page, ["10116", "10117"]);
     await page.goBack();
+    await ranks(page, ["10115", "10116"]);
+    await page.reload();
     await shows(page, "#problem", "This view needs wards.geojson.");
     await drop(page, zips(null, null, square(1), { type: "Polygon", coordinates: [[[1, 99]]] }));
     await shows(page, "#problem", "index 3");

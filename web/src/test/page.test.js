@@ -9,6 +9,7 @@ import { testHeat } from "./heat.js";
 import { testLabels } from "./labels.js";
 import { testOrigins } from "./origins.js";
 import { testRegions } from "./regions.js";
+import { testSlips } from "./slips.js";
 import { testTime } from "./time.js";
 import { testTokens } from "./tokens.js";
 import { BERLIN, nodes, pageTest, shows, town, url, write } from "./site.js";
@@ -48,6 +49,7 @@ void describe("side by side", { concurrency: Math.min(availableParallelism(), 6)
   testHeat();
   testTime();
   testHandling();
+  testSlips();
   testOrigins();
 });
 
