@@ -97,17 +97,18 @@ final class StopCheck {
     context.loop().schedule(pauseNanos, () -> probe(asked));
   }
 
-  /** A node that has been given a yes may be about to stop, though it still answers. */
+  /** A node that has been given a yes may be about to stop, though it answers now or soon will. */
   private void judge() {
     List<String> obstacles = obstacles();
     if (obstacles.isEmpty()
         && context.map().node(leaver) instanceof NodeInfo info
-        && info.isUp()
         && context.view().leader() instanceof NodeId leader) {
       // The leader comes first, so that two questions do not split the voters.
       var voters =
           Stream.concat(Stream.of(leader), context.map().header().voters().current().stream());
-      askTurn(voters.distinct().filter(context.map()::isUp).toList(), info.incarnation());
+      askTurn(
+          voters.distinct().filter(context.map()::isUp).toList(),
+          info.isUp() ? info.incarnation() : StopTurns.ANY_START);
     } else {
       done.complete(obstacles);
     }
@@ -238,6 +239,9 @@ final class StopCheck {
   private @Nullable String fault(NodeId node) {
     if (!(heartbeats.last(node) instanceof Heartbeat beat)) {
       return "does not answer";
+    }
+    if (beat.warnings().contains(StopTurns.stoppingWarning(node))) {
+      return "is stopping";
     }
     if (heartbeats.isFull(node)) {
       return "has a full disk";

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * had time to stop. A node that is asked about again and again gives way to one that has waited as
  * long. Owned by the main loop.
  */
-final class StopTurns {
+public final class StopTurns {
+  /** For a node that is silent, and so may be amid a start. No start ends its turn. */
+  static final long ANY_START = -1;
+
   static final int TURN_SECONDS = 30;
   private static final long TURN_NANOS = TURN_SECONDS * Tuning.SECONDS;
 
@@ -27,6 +30,11 @@ final class StopTurns {
 
   StopTurns(Context context) {
     this.context = context;
+  }
+
+  /** A node says this while it answers its last requests, which may outlast its turn. */
+  public static String stoppingWarning(NodeId node) {
+    return "Node " + node + " is stopping.";
   }
 
   /** Gives a node the turn if it can, and says whose turn it then is. */
@@ -47,7 +55,7 @@ final class StopTurns {
         && !turn.node.equals(node)
         && now - turn.atNanos <= TURN_NANOS
         && context.map().node(turn.node) instanceof NodeInfo info
-        && info.incarnation() == turn.incarnation) {
+        && (turn.incarnation == ANY_START || info.incarnation() == turn.incarnation)) {
       return turn.node;
     }
     var first = waiting.entrySet().iterator().next();

@@ -65,7 +65,10 @@ class MayStopTest {
     Member gone = scene.rig.health().inLedger("member").getFirst();
     stop(gone);
     assertSays(gone.name() + " does not answer", asked, others.getLast());
-    assertEquals(List.of(), ask(asked, gone.name()).resultNow());
+    List<String> obstacles = ask(asked, gone.name()).resultNow();
+    assertEquals(1, obstacles.size(), obstacles::toString);
+    assertSays("the turn of node " + others.getLast().name(), asked, gone);
+    awaitLeave(asked, gone);
     awaitLeave(asked, others.getLast());
   }
 
@@ -268,6 +271,24 @@ class MayStopTest {
     one.host().crash();
     scene.world.runFor(8 * SECONDS);
     assertEquals(List.of(), ask(other, other.name()).resultNow());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aYesForASilentNodeHoldsThoughItComesBack(boolean restarts) {
+    scene = new Scene(1, Scene.oneTile(), 3);
+    Member one = scene.rig.health().inLedger("member").getFirst();
+    Member other = scene.rig.health().inLedger("member").getLast();
+    one.host().pause();
+    scene.world.runFor(6 * SECONDS);
+    awaitLeave(other, one);
+    if (restarts) {
+      one.host().crash();
+    } else {
+      one.host().resume();
+    }
+    scene.world.runFor(12 * SECONDS);
+    assertSays("the turn of node " + one.name(), other, other);
   }
 
   @Test
