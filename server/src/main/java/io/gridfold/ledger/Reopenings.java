@@ -31,8 +31,8 @@ final class Reopenings {
   /** The oldest first. */
   private final SequencedMap<String, Long> cuts = new LinkedHashMap<>();
 
-  /** A change gives only the id of a dataset that it deletes. */
-  private final Map<Integer, String> names = new HashMap<>();
+  /** Each as the last command left it. A change tells neither what is new, nor a deleted name. */
+  private final Map<Integer, Dataset> datasets = new HashMap<>();
 
   private final Map<Integer, Long> namedCuts = new HashMap<>();
 
@@ -43,9 +43,9 @@ final class Reopenings {
     othersCut = map.header().commandCut();
     cuts.clear();
     lifted.clear();
-    names.clear();
+    datasets.clear();
     namedCuts.clear();
-    map.datasets().forEach(dataset -> names.put(dataset.id(), dataset.name()));
+    map.datasets().forEach(dataset -> datasets.put(dataset.id(), dataset));
   }
 
   /** Takes a change that ran commands. */
@@ -53,22 +53,23 @@ final class Reopenings {
     long cut = change.cut();
     for (int id : change.removedDatasets()) {
       namedCuts.remove(id);
-      if (names.remove(id) instanceof String name) {
-        cuts.putLast(name, cut);
-        lifted.remove(name);
+      if (datasets.remove(id) instanceof Dataset deleted) {
+        cuts.putLast(deleted.name(), cut);
+        lifted.remove(deleted.name());
       }
     }
     for (Dataset dataset : change.datasets()) {
-      names.put(dataset.id(), dataset.name());
+      Dataset before = datasets.put(dataset.id(), dataset);
       namedCuts.put(dataset.id(), cut);
-      if (!dataset.drops().isEmpty()) {
+      if (before != null && !before.drops().containsAll(dataset.drops())) {
         cuts.putLast(dataset.name(), cut);
       }
     }
     for (Erasures.Edit edit : change.erasures()) {
       for (Erasures.Demand demand : edit.demands()) {
-        if (demand.liftedCut() == cut && names.get(edit.dataset()) instanceof String name) {
-          lifted.merge(name, new Lifted(cut, demand.rule().bounds().untilMillis()), Lifted::then);
+        if (demand.liftedCut() == cut && datasets.get(edit.dataset()) instanceof Dataset one) {
+          lifted.merge(
+              one.name(), new Lifted(cut, demand.rule().bounds().untilMillis()), Lifted::then);
         }
       }
     }

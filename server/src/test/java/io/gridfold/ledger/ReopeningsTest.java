@@ -28,6 +28,19 @@ class ReopeningsTest {
     assertTrue(reopenings.lastCut("untouched") < cut - Dataset.MAX_COUNT);
   }
 
+  @Test
+  void onlyTheCommandThatLetsAHorizonFallReopensItsDataset() {
+    var dataset = new Dataset(1, "speed", 30, 900);
+    run(List.of(dataset), List.of());
+    for (int fall = 1; fall <= 2; fall++) {
+      dataset = dataset.lowered(400L * fall, 900 - 100L * fall, new Change.NextIds(2, fall, fall));
+      run(List.of(dataset), List.of());
+      long fallCut = cut;
+      run(List.of(dataset.measuring("cars")), List.of());
+      assertEquals(fallCut, reopenings.lastCut("speed"));
+    }
+  }
+
   private void run(List<Dataset> made, List<Integer> deleted) {
     reopenings.onCommands(
         new Change(
