@@ -21,7 +21,11 @@ public record Chain(
     @JsonProperty("reigns") List<Reign> reigns) {
   public static final Chain NONE = new Chain(0, 0, List.of());
 
-  static final int MOST_REIGNS = 500;
+  /** A backup must find its predecessor's reign. So many elections take 35 hours on end. */
+  static final int MOST_REIGNS = 50_000;
+
+  /** A chain with so many may have lost earlier ones. */
+  static final int RECENT_REIGNS = 500;
 
   /** The cuts that one leading process wrote, which end where the next reign begins. */
   public record Reign(
@@ -37,13 +41,19 @@ public record Chain(
     return new Link(cut, hash, writerOf(cut));
   }
 
+  /** Small enough for messages and folders' notes. */
+  public Chain recent() {
+    int count = reigns.size();
+    return new Chain(cut, hash, reigns.subList(Math.max(0, count - RECENT_REIGNS), count));
+  }
+
   /** With one more entry, given as it is stored. */
   Chain followedBy(byte[] entry, long writer) {
     List<Reign> next =
         writer == writerOf(cut)
             ? reigns
             : Stream.concat(reigns.stream(), Stream.of(new Reign(cut + 1, writer)))
-                .skip(reigns.size() == MOST_REIGNS ? 1 : 0)
+                .skip(reigns.size() < MOST_REIGNS ? 0 : 1)
                 .toList();
     // Two different CRCs give 64 bits, and are quick even before Java has compiled anything.
     var crc = new CRC32();
@@ -81,7 +91,7 @@ public record Chain(
 
   private boolean canJudge(Link link) {
     return link.cut <= cut
-        && (reigns.size() < MOST_REIGNS || link.cut >= reigns.getFirst().firstCut);
+        && (reigns.size() < RECENT_REIGNS || link.cut >= reigns.getFirst().firstCut);
   }
 
   private boolean matches(Link link) {

@@ -55,7 +55,7 @@ public final class LedgerView {
   public Chain furthestChain() {
     return state.cut < recalled.cut() || state.chain.contradicts(recalled.end())
         ? recalled
-        : state.chain;
+        : state.chain.recent();
   }
 
   public ClusterMap map() {

@@ -52,7 +52,7 @@ public final class StampKeeper {
     var note =
         new Note(
             stamp,
-            context.view().chain(),
+            context.view().chain().recent(),
             context.map().header().nextIds().stream(),
             listIsWhole ? unnamedFiles : null);
     context

@@ -82,11 +82,29 @@ class ChainTest {
 
   @Test
   void aForgottenReignIsNeitherHeldNorContradicted() {
-    Chain old = chain(LongStream.rangeClosed(1, Chain.MOST_REIGNS + 2).toArray());
-    assertEquals(Chain.MOST_REIGNS, old.reigns().size());
+    Chain old = chain(LongStream.rangeClosed(1, 502).toArray()).recent();
+    assertEquals(500, old.reigns().size());
     assertFalse(old.holds(chain(1, 2).end()));
     assertFalse(old.partsFrom(chain(1, 2)));
     assertTrue(old.holds(chain(1, 2, 3).end()));
+  }
+
+  @Test
+  void aLedgerKnowsWhoWroteACutAfterHoursOfElections() {
+    Chain chain = throughSnapshot(ledger(LongStream.rangeClosed(1, 5_000).toArray())).chain;
+    assertEquals(1, chain.writerOf(1));
+    assertTrue(chain.holds(chain(1, 2).end()));
+    assertTrue(chain.partsFrom(chain(1, 9)));
+  }
+
+  @Test
+  void aFullChainForgetsItsOldestReign() {
+    var reigns =
+        LongStream.rangeClosed(1, Chain.MOST_REIGNS).mapToObj(cut -> new Chain.Reign(cut, cut));
+    Chain next = new Chain(Chain.MOST_REIGNS, 1, reigns.toList()).followedBy(new byte[1], -1);
+    assertEquals(Chain.MOST_REIGNS, next.reigns().size());
+    assertFalse(next.partsFrom(chain(9)));
+    assertEquals(2, next.writerOf(2));
   }
 
   private static LedgerState throughSnapshot(LedgerState state) {
