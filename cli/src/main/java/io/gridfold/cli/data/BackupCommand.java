@@ -1,6 +1,8 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
+import io.gridfold.cli.repository.Awaited;
+import io.gridfold.cli.repository.ClusterState;
 import io.gridfold.cli.repository.Moment;
 import io.gridfold.client.Download;
 import io.gridfold.client.Gridfold;
@@ -13,12 +15,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -135,13 +139,35 @@ public final class BackupCommand implements Callable<Integer> {
               .formatted(file, String.join(", ", remade)));
     }
     for (Service.DatasetInfo dataset : catalog.datasets()) {
-      if (dataset.lostAt() > held.cut() && held.ids().containsKey(dataset.name())) {
+      if (onlyCopyOf(dataset, held) instanceof String what) {
         throw new IOException(
-            ("%s may hold the readings of %s whose loss was accepted. Restore it with --merge first."
-                    + " Then give another name, or --overwrite")
-                .formatted(file, dataset.name()));
+            "%s may hold the readings of %s %s. If you want them, restore it with --merge first. Then give another name, or --overwrite"
+                .formatted(file, dataset.name(), what));
       }
     }
+  }
+
+  /** Which of a dataset's readings only an earlier file of its history may have, or null. */
+  private static @Nullable String onlyCopyOf(Service.DatasetInfo dataset, Service.Catalog held) {
+    if (Awaited.by(dataset.unrestored()).stream().anyMatch(one -> FileReadings.mayBe(one, held))) {
+      return "that a restore has yet to load";
+    }
+    if (!(ClusterState.named(held, dataset.name()) instanceof Service.DatasetInfo saved)) {
+      return null;
+    }
+    if (dataset.lostAt() > held.cut()) {
+      return "whose loss was accepted";
+    }
+    long droppedMillis = ClusterState.droppedBefore(dataset, ClusterState.lastFall(saved));
+    boolean isShorter =
+        dataset.retentionMillis() > 0
+            && (saved.retentionMillis() == 0
+                || dataset.retentionMillis() < saved.retentionMillis());
+    return droppedMillis > saved.horizonMillis()
+            && (isShorter || droppedMillis > dataset.horizonMillis())
+        ? "before %s, since its retention has changed"
+            .formatted(Instant.ofEpochMilli(droppedMillis))
+        : null;
   }
 
   private static Set<String> names(Service.Catalog catalog) {

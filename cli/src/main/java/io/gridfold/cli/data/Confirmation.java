@@ -7,6 +7,10 @@ public final class Confirmation {
   @Option(names = "--yes", description = "Go on without asking.")
   private boolean confirmed;
 
+  boolean isGiven() {
+    return confirmed;
+  }
+
   /** Prints the warning, and fails unless the user agrees. */
   public void require(String warning) {
     System.out.println(warning);

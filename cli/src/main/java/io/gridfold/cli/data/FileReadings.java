@@ -2,6 +2,8 @@ package io.gridfold.cli.data;
 
 import io.gridfold.api.Erasure;
 import io.gridfold.api.Service;
+import io.gridfold.cli.repository.Awaited;
+import io.gridfold.cli.repository.ClusterState;
 import io.gridfold.cli.repository.Moment;
 import io.gridfold.input.export.BackupReader;
 import io.gridfold.input.text.BadInputException;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A single backup file, which is checked whole before any of it is loaded. */
 final class FileReadings implements SavedReadings {
+  private static final String ID_START = "file";
+
   private final Path file;
   private final RestoreChoice choice;
   private final Sources loaded;
@@ -78,6 +82,11 @@ final class FileReadings implements SavedReadings {
     return Map.of(contentOf(dataset), Objects.requireNonNull(checked).cut());
   }
 
+  /** Whether a restore's source may be the file with this catalog. */
+  static boolean mayBe(Awaited source, Service.Catalog catalog) {
+    return source.id().startsWith(ID_START) && source.cut() == catalog.cut();
+  }
+
   @Override
   public List<Erasure> erasuresOf(String dataset) {
     return Objects.requireNonNull(checked).erasures().entrySet().stream()
@@ -97,7 +106,7 @@ final class FileReadings implements SavedReadings {
             .toList();
     // A later file need not have an earlier one's readings, so the cut is part of the id.
     long writer = catalog.writerOf(catalog.cut());
-    return "file"
+    return ID_START
         + Integer.toHexString(Objects.hash(catalog.cut(), writer == 0 ? checksum : writer, names));
   }
 
@@ -108,12 +117,17 @@ final class FileReadings implements SavedReadings {
       Service.DatasetInfo dataset,
       Map<String, Periods> loaded) {
     Service.Catalog saved = Objects.requireNonNull(checked);
-    return !choice.renames()
-            && Moment.of(saved).leadsTo(catalog)
-            && saved.ids().get(dataset.name()) instanceof Integer id
-            && id.equals(catalog.ids().get(dataset.name()))
-        ? Periods.NONE
-        : Periods.ALL.minus(loaded.getOrDefault(contentOf(dataset.name()), Periods.NONE));
+    Periods lacking =
+        !choice.renames()
+                && Moment.of(saved).leadsTo(catalog)
+                && ClusterState.named(saved, dataset.name()) instanceof Service.DatasetInfo then
+                && saved.ids().get(dataset.name()) instanceof Integer id
+                && id.equals(catalog.ids().get(dataset.name()))
+            ? ClusterState.lostSince(catalog, dataset, saved.cut(), ClusterState.lastFall(then))
+            : Periods.ALL;
+    return lacking
+        .minus(loaded.getOrDefault(contentOf(dataset.name()), Periods.NONE))
+        .minus(Periods.of(0, dataset.horizonMillis()));
   }
 
   @Override

@@ -15,34 +15,35 @@ import java.util.regex.Pattern;
 /**
  * A cluster's notes of what restores have loaded into its datasets. Only these spare a time its
  * mark, so a note that is missing costs a wait and never an answer. A run keeps one for each
- * dataset, with the dataset's id, the last fall of its horizon before the run, {@linkplain
- * SavedReadings#contentOf what was read} and the times. One thread uses it.
+ * dataset, with the dataset's id, the last fall of its horizon and the cut before the run,
+ * {@linkplain SavedReadings#contentOf what was read} and the times. One thread uses it.
  */
 final class LoadedTimes {
   private static final Pattern NOTE =
-      Pattern.compile("loaded_([0-9]+)_([0-9]{1,9})_([^_]+)_([0-9,-]+)");
+      Pattern.compile("loaded_([0-9]+)_([0-9]{1,9})(?:\\.([0-9]{1,18}))?_([^_]+)_([0-9,-]+)");
 
   private final Gridfold client;
   private final SavedReadings saved;
   private final String run = Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
-  private final Map<String, Integer> lastFalls = new HashMap<>();
+  private final Map<String, String> starts = new HashMap<>();
 
   LoadedTimes(Gridfold client, SavedReadings saved) {
     this.client = client;
     this.saved = saved;
   }
 
-  /** By what was read, the times that a dataset has acknowledged and has not dropped since. */
+  /** By what was read, the times that a dataset has acknowledged and has not lost since. */
   Map<String, Periods> before(Service.DatasetInfo dataset, Service.Catalog catalog) {
-    lastFalls.put(dataset.name(), ClusterState.lastFall(dataset));
+    starts.put(dataset.name(), ClusterState.lastFall(dataset) + "." + catalog.cut());
     String id = String.valueOf(catalog.ids().get(dataset.name()));
     var loaded = new HashMap<String, Periods>();
     for (String text : catalog.origins()) {
       Matcher note = NOTE.matcher(text);
       if (note.matches() && note.group(1).equals(id)) {
-        var dropped =
-            Periods.of(0, ClusterState.droppedBefore(dataset, Integer.parseInt(note.group(2))));
-        loaded.merge(note.group(3), Periods.parse(note.group(4)).minus(dropped), Periods::plus);
+        long cut = note.group(3) == null ? 0 : Long.parseLong(note.group(3));
+        Periods lost =
+            ClusterState.lostSince(catalog, dataset, cut, Integer.parseInt(note.group(2)));
+        loaded.merge(note.group(4), Periods.parse(note.group(5)).minus(lost), Periods::plus);
       }
     }
     return loaded;
@@ -60,7 +61,7 @@ final class LoadedTimes {
             "_",
             "loaded",
             id,
-            lastFalls.getOrDefault(dataset, 0).toString(),
+            starts.getOrDefault(dataset, "0"),
             saved.contentOf(dataset),
             new Periods(newest).text());
     String path =

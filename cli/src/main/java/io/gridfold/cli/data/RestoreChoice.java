@@ -47,6 +47,10 @@ final class RestoreChoice {
     return newName != null;
   }
 
+  boolean takesAll() {
+    return dataset == null && from == null && to == null;
+  }
+
   boolean takes(String saved) {
     return dataset == null || dataset.equals(saved);
   }

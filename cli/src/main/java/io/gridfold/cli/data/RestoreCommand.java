@@ -3,19 +3,18 @@ package io.gridfold.cli.data;
 import io.gridfold.api.Service;
 import io.gridfold.cli.repository.Manifest;
 import io.gridfold.cli.repository.Repository;
+import io.gridfold.cli.repository.Series;
 import io.gridfold.cli.repository.StoreOptions;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
-import io.gridfold.client.Query;
 import io.gridfold.input.export.BackupReader;
 import io.gridfold.input.text.BadInputException;
-import io.gridfold.input.text.TagsJson;
 import io.gridfold.reading.Hours;
-import io.gridfold.reading.Tags;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -89,7 +88,10 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (StoreOptions.namesRepository(backup)) {
       try (Repository repository = store.open(backup)) {
-        restore(new RepositoryReadings(repository, manifestIn(repository), series, choice));
+        Manifest manifest = manifestIn(repository);
+        restore(
+            new RepositoryReadings(
+                repository, manifest, series, awaited(repository, manifest), choice));
       }
     } else if (cut != null || number != null || salvage || !series.isEmpty()) {
       String option =
@@ -106,12 +108,32 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new IllegalArgumentException("give only one of --backup, --cut and --salvage");
     }
     if (number != null) {
-      return repository.findByNumber(number);
+      return repository.findByNumber(number, Progress::say);
     }
     if (cut != null) {
-      return repository.findByCut(cut);
+      return repository.findByCut(cut, Progress::say);
     }
     return salvage ? repository.salvage(Progress::say) : repository.findNewest(Progress::say);
+  }
+
+  /** The series that unfinished restores were loading, as their backups have them. */
+  private List<Series> awaited(Repository repository, Manifest manifest) throws IOException {
+    var found = new ArrayList<Series>();
+    Listing listing = merge ? Listing.of(cluster.connect()) : Listing.NONE;
+    for (var marked : listing.unrestored().entrySet()) {
+      for (Manifest earlier : repository.findAwaited(marked.getValue(), manifest)) {
+        Series one = earlier.series().getFirst();
+        if (choice.takes(one.name())
+            && choice.nameOf(one.name()).equals(marked.getKey())
+            && (series.isEmpty() || series.contains(one.id()))) {
+          Progress.say(
+              "This finishes the restore of %s from backup %d."
+                  .formatted(marked.getKey(), earlier.number()));
+          found.add(one.livingPart().findAny().orElse(one).asDeleted());
+        }
+      }
+    }
+    return found;
   }
 
   private void restore(SavedReadings saved) throws IOException {
@@ -133,10 +155,15 @@ public final class RestoreCommand implements Callable<Integer> {
     Gridfold client = merge || cluster.namesNodes() ? cluster.connect() : null;
     Listing listing = client != null ? Listing.of(client) : Listing.NONE;
     RestorePlan plan = plan(saved, listing.retentions());
-    if (client != null) {
+    if (client != null && merge) {
       requireTagsFit(plan, client);
     }
     saved.verify(plan);
+    if (number == null && cut == null && !salvage && series.isEmpty() && choice.takesAll()) {
+      saved.verifyTheRest();
+    }
+    saved.requireWhole();
+    plan.requireNoneIn(listing.retentions().keySet());
     plan.requireSomeKept();
     var reach = new RestoreReach(saved, plan, choice);
     return plan.datasets().stream().filter(one -> !reach.awaited(one, listing).isEmpty()).toList();
@@ -155,32 +182,25 @@ public final class RestoreCommand implements Callable<Integer> {
         requireTagsFit(plan, client);
         var missing = plan.toCreate(checked.retentions().keySet());
         persist(() -> client.request("POST", plan.notice, null));
-        plan.tags.forEach((dataset, tags) -> {
-          if (!missing.containsKey(dataset)) {
-            persist(() -> DeclaredTags.add(client, dataset, tags));
-          }
-        });
         var marks = new RestoreMarks(client, saved, plan, choice);
         marks.beginMerges(checked);
-        missing.forEach((dataset, retention) -> {
-          // A feed may have made it just before the marks, and then it lacks its tags.
-          if (!marks.beginNew(dataset, retention) || plan.tags.containsKey(dataset)) {
-            create(client, dataset, retention, plan.tags.get(dataset));
-          }
-        });
+        missing.forEach(marks::beginNew);
         Listing made = list(client);
         made.requireSame(plan.datasets(), checked);
-        requireRetentions(missing, made);
-        for (String dataset : plan.datasets()) {
-          if (missing.containsKey(dataset)) {
-            RestoredErasures.add(client, dataset, saved.erasuresOf(dataset));
-          } else {
-            RestoredErasures.sayIfLacking(client, dataset, saved.erasuresOf(dataset));
-          }
-        }
+        // A new one lacks them too if a feed has made it just before the mark.
+        plan.tags.forEach(
+            (dataset, tags) -> persist(() -> DeclaredTags.add(client, dataset, tags)));
+        Set<String> created =
+            plan.datasets().stream()
+                .filter(one -> marks.creates(one, made))
+                .collect(Collectors.toSet());
+        var erasures = new RestoredErasures(client, saved, made, created);
+        plan.datasets().forEach(erasures::declare);
         var packer = new Packer(uploader, made::id);
         marks.adopt(made);
+        requireRetentions(missing, made);
         saved.load(packer, made, marks);
+        plan.datasets().forEach(erasures::declareLate);
         Listing after = list(client);
         after.requireSame(plan.datasets(), made);
         uploader.requireSomeStored();
@@ -206,29 +226,17 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException {
     boolean setsRetention = !noRetention && !choice.renames();
     RestorePlan plan =
-        saved.plan(catalog ->
-            new RestorePlan(catalog, existing, merge, setsRetention, System.currentTimeMillis()));
+        saved.plan(catalog -> {
+          var counted = new HashMap<>(existing);
+          if (dryRun && !merge) {
+            // It checks the backup before it names these.
+            catalog.datasets().forEach(one -> counted.remove(one.name()));
+          }
+          return new RestorePlan(
+              catalog, counted, merge, setsRetention, System.currentTimeMillis());
+        });
     plan.notes().forEach(Progress::say);
     return plan;
-  }
-
-  /**
-   * A dataset is born with its retention, since a merge after an interruption gives it none, and
-   * with its tags, since a feed may write to it at once.
-   */
-  private static void create(
-      Gridfold client, String dataset, Retention retention, @Nullable Tags tags) {
-    String query = retention.isForever() ? "" : "?retention=" + retention.millis() + "ms";
-    String path = tags == null ? Query.of(dataset).datasetPath() : Query.of(dataset).path("tags");
-    String body = tags == null ? null : TagsJson.write(tags).toString();
-    try {
-      persist(() -> client.request("PUT", path + query, body));
-    } catch (GridfoldException e) {
-      // A lasting 409 means another retention, which requireRetentions names for every dataset.
-      if (e.status() != HttpURLConnection.HTTP_CONFLICT || e.isTransient()) {
-        throw e;
-      }
-    }
   }
 
   /** Setting a retention now could drop the readings of a feed that made the dataset first. */
@@ -254,7 +262,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private static Listing list(Gridfold client) {
+  static Listing list(Gridfold client) {
     return persist(() -> Listing.of(client));
   }
 

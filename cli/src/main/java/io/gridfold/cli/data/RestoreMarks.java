@@ -1,6 +1,7 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
+import io.gridfold.cli.repository.Awaited;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
@@ -24,13 +25,20 @@ import java.util.stream.Collectors;
 /**
  * Has a cluster refuse queries of the times that a restore has yet to load. A mark names its source
  * as its {@code --from}, its end and words like {@code ID.CUT}, and only a restore of at least
- * those cuts ends it. One thread uses it.
+ * those cuts ends it. The mark with which a restore creates a dataset says so, and whichever run
+ * may end that one first declares what the dataset still lacks. One thread uses it.
  */
 final class RestoreMarks {
   /** So many fit in a request's line. */
   static final int MOST_PERIODS = 64;
 
-  private static final int MOST_SOURCES = 20;
+  static final int MOST_SOURCES = 20;
+
+  /** Follows the end in the source of the mark that created its dataset. */
+  private static final String CREATED = "-new";
+
+  /** For a dataset with nothing to load, since a mark needs some time. */
+  static final Periods LEAST = Periods.of(0, 1);
 
   /** One that this restore may end. */
   private record Mark(String dataset, String datasetId, String source) {}
@@ -57,8 +65,9 @@ final class RestoreMarks {
   void beginMerges(Listing listing) throws IOException {
     List<String> datasets =
         plan.datasets().stream()
-            .filter(
-                one -> listing.ids().containsKey(one) && !plan.times(one, Periods.ALL).isEmpty())
+            .filter(one ->
+                listing.ids().containsKey(one)
+                    && (!plan.times(one, Periods.ALL).isEmpty() || creates(one, listing)))
             .toList();
     if (datasets.isEmpty()) {
       return;
@@ -66,8 +75,9 @@ final class RestoreMarks {
     Map<String, Periods> added = added(datasets);
     for (String dataset : datasets) {
       Periods times = plan.times(dataset, added.getOrDefault(dataset, Periods.ALL));
-      if (!times.isEmpty()) {
-        var _ = begin(dataset, times, "&id=" + listing.id(dataset));
+      boolean creates = creates(dataset, listing);
+      if (creates || !times.isEmpty()) {
+        begin(dataset, times, creates, "&id=" + listing.id(dataset));
       }
     }
   }
@@ -96,30 +106,45 @@ final class RestoreMarks {
     return new TreeMap<>(saved.sourcesOf(dataset))
         .entrySet().stream()
             .limit(MOST_SOURCES)
-            .map(one -> "," + one.getKey() + "." + one.getValue())
+            .map(one -> "," + new Awaited(one.getKey(), one.getValue()).word())
             .collect(Collectors.joining());
   }
 
-  /** Creates a dataset with its marks, unless it has none. Says whether it has any. */
-  boolean beginNew(String dataset, Retention retention) {
+  /** Whether a restore has created a dataset, and this one is to finish that. */
+  boolean creates(String dataset, Listing listing) {
+    return ownMarks(listing, dataset).keySet().stream()
+        .anyMatch(mark -> mark.source.contains(CREATED));
+  }
+
+  /** Creates a dataset with its retention, tags, measurements and mark, in one command. */
+  void beginNew(String dataset, Retention retention) {
     String quantity = plan.quantities.getOrDefault(dataset, "");
-    return begin(
+    Periods times = plan.times(dataset, Periods.ALL);
+    begin(
         dataset,
-        plan.times(dataset, Periods.ALL),
+        times.isEmpty() ? LEAST : times,
+        true,
         (retention.isForever() ? "" : "&retention=" + retention.millis() + "ms")
             + (quantity.isEmpty()
                 ? ""
                 : "&quantity=" + URLEncoder.encode(quantity, StandardCharsets.UTF_8)));
   }
 
-  private boolean begin(String dataset, Periods added, String parameters) {
-    String own = choice.startWord() + choice.times().toMillis() + sourceWords(dataset);
+  private void begin(String dataset, Periods added, boolean creates, String parameters) {
+    String own =
+        choice.startWord()
+            + choice.times().toMillis()
+            + (creates ? CREATED : "")
+            + sourceWords(dataset);
     var all = new LinkedHashMap<>(Map.of(own, added));
     plan.unrestored
         .getOrDefault(dataset, Unrestored.NONE)
         .bySource()
-        .forEach(
-            (source, times) -> all.merge(source, times.within(choice.periods()), Periods::plus));
+        .forEach((source, times) ->
+            all.merge(
+                creates ? source : source.replace(CREATED, ""),
+                times.within(choice.periods()),
+                Periods::plus));
     all.values().removeIf(Periods::isEmpty);
     String tags = TagsJson.write(plan.tags.getOrDefault(dataset, Tags.NONE)).toString();
     try {
@@ -132,13 +157,13 @@ final class RestoreMarks {
         throw e;
       }
     }
-    return !all.isEmpty();
   }
 
-  /** Takes over the marks that it may end, its own among them. */
+  /** Takes over the marks that it may end, its own among them, once all is declared. */
   void adopt(Listing listing) {
     plan.datasets().forEach(dataset -> missing.putAll(ownMarks(listing, dataset)));
     horizons = listing.horizons();
+    onWhole(dataset -> plan.times(dataset, Periods.ALL).isEmpty() ? LEAST : Periods.NONE);
   }
 
   private Map<Mark, Periods> ownMarks(Listing listing, String dataset) {
@@ -154,10 +179,11 @@ final class RestoreMarks {
   void onWhole(Function<String, Periods> times) {
     var noted = new HashSet<String>();
     missing.replaceAll((mark, before) -> {
-      Periods whole = times.apply(mark.dataset).within(reach.timesFor(mark.source));
+      long horizonMillis = horizons.getOrDefault(mark.dataset, 0L);
+      Periods whole = times.apply(mark.dataset).within(reach.timesFor(mark.source, horizonMillis));
       if (!before.within(whole).isEmpty()) {
         if (noted.add(mark.dataset)) {
-          var tooOld = Periods.of(0, horizons.getOrDefault(mark.dataset, 0L));
+          var tooOld = Periods.of(0, horizonMillis);
           loaded.note(mark.dataset, mark.datasetId, whole.within(choice.periods()).minus(tooOld));
         }
         RestoreCommand.persist(() ->

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which retention each dataset has after a restore, and how many of the backup's readings are too
@@ -157,6 +158,16 @@ final class RestorePlan {
     }
   }
 
+  /** Ends a dry run that has found the backup sound, and fails as the restore would. */
+  void requireNoneIn(Set<String> existing) {
+    if (clash(existing) instanceof String name) {
+      throw new IllegalStateException(
+          ("the backup is sound, but the cluster already has the dataset %s, so a restore needs"
+                  + " --merge. To check only the backup, leave out --url")
+              .formatted(name));
+    }
+  }
+
   /** What to tell the user before anything is written. */
   List<String> notes() {
     var notes = new ArrayList<String>();
@@ -206,13 +217,18 @@ final class RestorePlan {
 
   /** Other readings would make the answers differ from the backup's. */
   private void requireMergeFor(Set<String> existing) {
-    for (String name : targets.keySet()) {
-      if (!merges && existing.contains(name)) {
-        throw new IllegalStateException(
-            "the cluster already has the dataset "
-                + name
-                + ". Delete it first, or give --merge to add the backup's readings to it");
-      }
+    if (clash(existing) instanceof String name) {
+      throw new IllegalStateException(
+          "the cluster already has the dataset "
+              + name
+              + ". Delete it first, or give --merge to add the backup's readings to it");
     }
+  }
+
+  private @Nullable String clash(Set<String> existing) {
+    return targets.keySet().stream()
+        .filter(name -> !merges && existing.contains(name))
+        .findFirst()
+        .orElse(null);
   }
 }

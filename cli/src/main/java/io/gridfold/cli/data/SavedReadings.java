@@ -2,6 +2,7 @@ package io.gridfold.cli.data;
 
 import io.gridfold.api.Erasure;
 import io.gridfold.api.Service;
+import io.gridfold.cli.repository.Awaited;
 import io.gridfold.reading.Periods;
 import java.io.IOException;
 import java.util.List;
@@ -16,14 +17,22 @@ interface SavedReadings {
   /** Reads all that {@link #plan} has not, for a dry run, and makes the plan's counts exact. */
   default void verify(RestorePlan plan) throws IOException {}
 
+  /** Reads what else its repository holds, for a dry run that chooses nothing. */
+  default void verifyTheRest() throws IOException {}
+
   /**
    * What a dataset is filled from: each series or file by an id, with the cut that it has reached.
    */
   Map<String, Long> sourcesOf(String dataset);
 
+  /** From this time on, one of its sources still has what it had at an earlier restore's cut. */
+  default long keptFromMillis(Awaited source) {
+    return 0;
+  }
+
   /**
-   * The times that a merge adds to a dataset. It only mends those whose readings the dataset has
-   * had before.
+   * The times that a merge adds to a dataset. It only mends those whose readings the dataset is
+   * proven to have.
    *
    * @param loaded what restores have loaded into it, by their {@link #contentOf}
    */
@@ -36,6 +45,11 @@ interface SavedReadings {
 
   /** The erasures that still stand for a dataset. Their readings are never loaded. */
   List<Erasure> erasuresOf(String dataset);
+
+  /** Those that it has learnt of during {@link #load}, lifted or not. */
+  default List<Erasure> lateErasuresOf(String dataset) {
+    return List.of();
+  }
 
   /** Names the readings of all times that a dataset is filled from, with no underscore. */
   String contentOf(String dataset);

@@ -52,7 +52,7 @@ public final class ChosenSeries {
   }
 
   /**
-   * The times at which a dataset would keep readings of some objects that it has not had before.
+   * The times at which a dataset would keep readings of some objects that it may lack.
    *
    * @param some parts of the chosen series
    * @param loaded what restores have loaded into it, by their {@link #words}
@@ -67,16 +67,21 @@ public final class ChosenSeries {
     var state = new ClusterState(cluster, catalog);
     var left = new HashMap<String, Periods>();
     for (Series series : some) {
-      if (!dataset.equals(state.find(series.source()))) {
-        series.objects().forEach(object -> left.put(object.key(), object.times()));
-        for (var earlier : loaded.entrySet()) {
-          for (String word : earlier.getKey().split(",", -1)) {
-            readBy(word, series)
-                .forEach(object ->
-                    left.computeIfPresent(
-                        object.key(),
-                        (_, times) -> times.minus(object.times().within(earlier.getValue()))));
-          }
+      boolean isOwn = dataset.equals(state.find(series.source()));
+      for (HourObject object : series.objects()) {
+        Periods lacking =
+            isOwn
+                ? ClusterState.lostSince(catalog, dataset, object.cut(), object.lastFall())
+                : Periods.ALL;
+        left.put(object.key(), object.times().within(lacking));
+      }
+      for (var earlier : loaded.entrySet()) {
+        for (String word : earlier.getKey().split(",", -1)) {
+          readBy(word, series)
+              .forEach(object ->
+                  left.computeIfPresent(
+                      object.key(),
+                      (_, times) -> times.minus(object.times().within(earlier.getValue()))));
         }
       }
     }

@@ -1,6 +1,7 @@
 package io.gridfold.cli.repository;
 
 import io.gridfold.api.Service;
+import io.gridfold.reading.Periods;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,13 @@ public final class ClusterState {
     catalog.datasets().forEach(dataset -> byId.put(idOf(dataset), dataset));
   }
 
+  public static Service.@Nullable DatasetInfo named(Service.Catalog catalog, String name) {
+    return catalog.datasets().stream()
+        .filter(one -> one.name().equals(name))
+        .findAny()
+        .orElse(null);
+  }
+
   /** The number of the last fall of a dataset's horizon, or 0. */
   public static int lastFall(Service.DatasetInfo dataset) {
     return dataset.fallenHorizons().keySet().stream().reduce(0, Math::max);
@@ -31,6 +39,23 @@ public final class ClusterState {
         .filter(later -> later.getKey() > fall)
         .map(Map.Entry::getValue)
         .reduce(dataset.horizonMillis(), Math::max);
+  }
+
+  /**
+   * The times of which a dataset may have lost readings that it had at a cut.
+   *
+   * @param fall the number of the last fall of its horizon by then
+   */
+  public static Periods lostSince(
+      Service.Catalog catalog, Service.DatasetInfo dataset, long cut, int fall) {
+    if (dataset.lostAt() > cut) {
+      return Periods.ALL;
+    }
+    return catalog.erasures(dataset.name()).stream()
+        .filter(one -> one.liftedCut() > 0 && !one.isDroppedAt(cut))
+        .map(one -> one.rule().bounds())
+        .map(box -> Periods.of(box.fromMillis(), box.untilMillis()))
+        .reduce(Periods.of(0, droppedBefore(dataset, fall)), Periods::plus);
   }
 
   int idOf(Service.DatasetInfo dataset) {

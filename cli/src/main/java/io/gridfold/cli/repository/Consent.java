@@ -1,5 +1,6 @@
 package io.gridfold.cli.repository;
 
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -8,14 +9,14 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Lets a backup drop more than the last one's keep would have, but only with the operator's word.
- * The question is the difference between two runs of {@link Keeping}, so it cannot disagree with
- * what is dropped.
+ * Lets a backup drop more than the last one's keep and the repository's time would have, but only
+ * with the operator's word. The question is the difference between two runs of {@link Keeping}, so
+ * it cannot disagree with what is dropped.
  */
 final class Consent {
   private final BackupRun.Operator operator;
   private final Manifest last;
-  private final Keeping wanted;
+  private Keeping wanted;
 
   /** The ids of the series that may lose readings to a shorter keep. */
   private final Set<String> shortened = new HashSet<>();
@@ -56,6 +57,16 @@ final class Consent {
     return idsOf(chosen);
   }
 
+  /** Goes by the clocks from now on, if their jump drops readings and the operator agrees. */
+  boolean toJump(long ownMillis, List<Series> all, ClusterState state) {
+    List<Series> losses = losses(wanted, wanted.at(ownMillis), all, state);
+    boolean agrees =
+        !losses.isEmpty()
+            && operator.believesClocks(Instant.ofEpochMilli(wanted.nowMillis()), losses);
+    wanted = agrees ? wanted.at(ownMillis) : wanted;
+    return agrees;
+  }
+
   /** What the backup keeps. It asks again if the cluster has since put other series at stake. */
   List<Series> keep(List<Series> all, ClusterState state) {
     List<Series> losses = losses(all, state);
@@ -70,15 +81,20 @@ final class Consent {
     shortened.addAll(idsOf(losses));
   }
 
-  /** Each with the objects that lose some or all of their readings. */
   private List<Series> losses(List<Series> all, ClusterState state) {
+    return losses(wanted.with(last.keepMillis()), wanted, all, state);
+  }
+
+  /** Each with the objects that lose some or all of their readings. */
+  private static List<Series> losses(
+      Keeping more, Keeping less, List<Series> all, ClusterState state) {
     var keptFrom = new HashMap<String, Long>();
-    wanted.apply(all, state).stream()
+    less.apply(all, state).stream()
         .flatMap(series -> series.objects().stream())
         .forEach(object -> keptFrom.put(object.key(), object.fromMillis()));
     Predicate<HourObject> loses =
         object -> keptFrom.getOrDefault(object.key(), Long.MAX_VALUE) > object.fromMillis();
-    return wanted.with(last.keepMillis()).apply(all, state).stream()
+    return more.apply(all, state).stream()
         .map(series -> series.only(loses))
         .filter(series -> !series.objects().isEmpty())
         .toList();

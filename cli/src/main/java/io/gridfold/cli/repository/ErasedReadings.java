@@ -48,18 +48,25 @@ public final class ErasedReadings {
 
   private List<Erasure> taking(Series series, long cut) {
     return reaching(series)
-        .filter(one ->
-            series.source().id() < one.getKey().datasetId() || !one.getValue().isDroppedAt(cut))
+        .filter(one -> one.getKey().isOfLaterNamesake(series) || !one.getValue().isDroppedAt(cut))
         .map(Map.Entry::getValue)
         .toList();
   }
 
-  /** Those that a dataset gets which is restored from a series. */
-  public Stream<Erasure> standingFor(Series series) {
-    return reaching(series).map(Map.Entry::getValue).filter(one -> one.liftedCut() == 0);
+  /** Those that may have taken readings of a series, lifted or not. */
+  public Stream<Erasure> of(Series series) {
+    return reaching(series).map(Map.Entry::getValue);
+  }
+
+  /** Those that were made in later datasets of its name, so that nobody counted its matches. */
+  public List<Erasure> ofNamesakes(Series series) {
+    return reaching(series)
+        .filter(one -> one.getKey().isOfLaterNamesake(series))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   private Stream<Map.Entry<SavedErasure, Erasure>> reaching(Series series) {
-    return erasures.entrySet().stream().filter(one -> one.getKey().reaches(series));
+    return erasures.entrySet().stream().filter(one -> one.getKey().reaches(series, one.getValue()));
   }
 }

@@ -11,12 +11,16 @@ import java.util.Set;
  *
  * @param keepMillis 0 if none was given
  * @param purged the ids of the series that go whatever their age
- * @param nowMillis by this machine's clock
+ * @param nowMillis by this machine's clock, or the {@link RepositoryTime} if that is earlier
  * @param agreedMillis a time that the nodes' clocks show to have passed, or 0 if they do not agree
  */
 record Keeping(long keepMillis, Set<String> purged, long nowMillis, long agreedMillis) {
   Keeping with(long otherKeepMillis) {
     return new Keeping(otherKeepMillis, purged, nowMillis, agreedMillis);
+  }
+
+  Keeping at(long otherMillis) {
+    return new Keeping(keepMillis, purged, otherMillis, agreedMillis);
   }
 
   /** What is left of some series, which the cluster has {@linkplain Series#judgedBy judged}. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One backup: every object that a restore of its cut needs.
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
  * @param damaged the keys of the objects that were found damaged, and have not been given up
  * @param erasures all that any backup so far has seen. They count for the earlier backups too
  * @param replacements what stands for the objects of earlier manifests that have been rewritten
+ * @param time null if a release before 0.6.1 wrote it
  */
 public record Manifest(
     int format,
@@ -32,7 +34,8 @@ public record Manifest(
     String checkedUpTo,
     Set<String> damaged,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<SavedErasure> erasures,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Rewriting.Replacement> replacements) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Rewriting.Replacement> replacements,
+    @Nullable RepositoryTime time) {
   static final int FORMAT = 3;
   static final Manifest NONE =
       new Manifest(FORMAT, 0, "", Cuts.EVER, 0, "", 0, List.of(), "", Set.of());
@@ -61,7 +64,8 @@ public record Manifest(
         checkedUpTo,
         damaged,
         List.of(),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   /** This backup, with what the newest manifest knows of erasures. */
@@ -70,14 +74,7 @@ public record Manifest(
   }
 
   Manifest amended(List<SavedErasure> newErasures, Map<String, Rewriting.Replacement> byKey) {
-    List<Series> replaced =
-        series.stream()
-            .map(one ->
-                one.with(
-                    one.objects().stream()
-                        .flatMap(object -> object.replacedBy(byKey.get(object.key())))
-                        .toList()))
-            .toList();
+    List<Series> replaced = series.stream().map(one -> one.replacedBy(byKey)).toList();
     return new Manifest(
         format,
         number,
@@ -90,7 +87,8 @@ public record Manifest(
         checkedUpTo,
         damaged,
         newErasures,
-        byKey);
+        byKey,
+        time);
   }
 
   public Stream<HourObject> objects() {
@@ -108,6 +106,14 @@ public record Manifest(
   }
 
   Manifest with(long newKeepMillis) {
+    return with(newKeepMillis, series);
+  }
+
+  Manifest with(List<Series> some) {
+    return with(keepMillis, some);
+  }
+
+  private Manifest with(long newKeepMillis, List<Series> some) {
     return new Manifest(
         format,
         number,
@@ -116,11 +122,12 @@ public record Manifest(
         writer,
         madeAt,
         newKeepMillis,
-        series,
+        some,
         checkedUpTo,
         damaged,
         erasures,
-        replacements);
+        replacements,
+        time);
   }
 
   /**

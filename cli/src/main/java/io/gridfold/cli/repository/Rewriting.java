@@ -19,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Writes the objects of all kept backups again without their erased readings. No manifest ever
@@ -33,13 +34,14 @@ public final class Rewriting {
   /** What some rules have made of the object with a key: itself, if nothing in it matches. */
   record Step(String key, UUID rules, Replacement result) {}
 
-  private record Suspect(HourObject object, ErasedReadings.Rules rules) {}
+  private record Suspect(Series series, HourObject object, ErasedReadings.Rules rules) {}
 
   private record Task(HourObject object, Future<Replacement> result) {}
 
   private final Repository repository;
   private final Manifest draft;
   private final Predicate<HourObject> isThere;
+  private final ErasedReadings erased;
 
   /** The keys in the kept manifests. */
   private final Set<String> named = new HashSet<>();
@@ -55,6 +57,7 @@ public final class Rewriting {
     this.repository = repository;
     this.draft = draft;
     this.isThere = isThere;
+    erased = new ErasedReadings(draft.erasures().stream().filter(one -> !one.rewritten()).toList());
   }
 
   List<HourObject> written() {
@@ -71,9 +74,10 @@ public final class Rewriting {
   }
 
   /** Gives the manifest to commit. */
-  Manifest run(int atOnce) throws IOException {
+  Manifest run(int atOnce, BackupRun.Operator operator) throws IOException {
     var tasks = new ArrayDeque<Task>();
-    for (Suspect suspect : leftAfter(repository.rewritingSteps(draft.number()))) {
+    for (Suspect suspect :
+        confirmed(leftAfter(repository.rewritingSteps(draft.number())), operator)) {
       tasks.add(new Task(suspect.object, Tasks.start(() -> step(suspect))));
       finish(tasks, atOnce - 1);
     }
@@ -82,6 +86,24 @@ public final class Rewriting {
         draft.erasures().stream()
             .map(one -> damage.isEmpty() ? one.afterRewriting() : one)
             .toList());
+  }
+
+  /** Asks before a deleted dataset loses readings, and leaves out what could not be counted. */
+  private List<Suspect> confirmed(Collection<Suspect> suspects, BackupRun.Operator operator)
+      throws IOException {
+    var losses = new ArrayList<NamesakeLoss>();
+    var uncounted = new HashMap<String, DamagedObjectException>();
+    for (List<Suspect> some :
+        suspects.stream().collect(Collectors.groupingBy(one -> one.series.id())).values()) {
+      Series series = some.getFirst().series.with(some.stream().map(Suspect::object).toList());
+      losses.add(NamesakeLoss.count(repository, series, erased, uncounted::put));
+    }
+    losses.removeIf(loss -> loss.rows() == 0);
+    if (!losses.isEmpty()) {
+      operator.confirmErasing(losses);
+    }
+    uncounted.values().forEach(e -> damage.add(String.valueOf(e.getMessage())));
+    return suspects.stream().filter(one -> !uncounted.containsKey(one.object.key())).toList();
   }
 
   /** The same for a backup that rewrites nothing, and would else delete what killed runs wrote. */
@@ -109,8 +131,6 @@ public final class Rewriting {
   }
 
   private Map<String, Suspect> suspects() throws IOException {
-    var erased =
-        new ErasedReadings(draft.erasures().stream().filter(one -> !one.rewritten()).toList());
     var byKey = new LinkedHashMap<String, Suspect>();
     for (Manifest backup : keptBackups()) {
       backup.objects().forEach(object -> named.add(object.key()));
@@ -118,7 +138,7 @@ public final class Rewriting {
         for (HourObject object : series.objects()) {
           ErasedReadings.Rules rules = erased.rulesFor(series, object);
           if (rules.filter().overlaps(Box.ALL.during(object.startMillis(), object.untilMillis()))) {
-            byKey.putIfAbsent(object.key(), new Suspect(object, rules));
+            byKey.putIfAbsent(object.key(), new Suspect(series, object, rules));
           }
         }
       }

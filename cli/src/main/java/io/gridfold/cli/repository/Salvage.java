@@ -42,20 +42,23 @@ final class Salvage {
     }
     notes.accept(
         ("Salvaging %s. The result may lack some of its readings, and may hold"
-                + " others that had been deleted or erased, or had expired.")
+                + " others that had been deleted, or had expired.")
             .formatted(lost.names()));
+    lost.checkErasures(notes);
     var salvage = new Salvage(lost, notes);
-    for (int backup :
-        lost.sizes().keySet().stream().map(Repository::backupOf).distinct().sorted().toList()) {
+    for (int backup = lost.last().number() + 1; backup <= lost.newest(); backup++) {
       lost.repository().finishedParts(backup).stream()
           .sorted(Comparator.comparingLong(part -> part.upTo().cut()))
           .flatMap(FinishedPart::series)
+          .map(one -> one.replacedBy(lost.last().replacements()))
           .forEach(salvage::addNoted);
     }
     lost.repository()
-        .endOf(lost.newest())
+        .endOf(lost.newest(), _ -> {})
         .map(Repository.End::datasets)
         .ifPresent(salvage::judgeBy);
+    // The others stand for objects that only earlier backups have.
+    lost.last().replacements().values().forEach(one -> salvage.left.remove(one.key()));
     salvage.addUnnoted();
     return Manifest.salvaged(lost.newest(), salvage.series).amendedBy(lost.last());
   }

@@ -50,8 +50,18 @@ public record SavedErasure(String dataset, int datasetId, String text, boolean r
     return new SavedErasure(dataset, datasetId, text, Erasure.parse(text).dropCut() > 0);
   }
 
-  /** Whether it is of that series' dataset, or of a later one with its name. */
-  boolean reaches(Series series) {
-    return series.name().equals(dataset) && series.source().id() <= datasetId;
+  /**
+   * Whether it is of that series' dataset, or stands in a later one with its name, which may have
+   * been restored from it. One that was only forgotten is lifted at the cut where it was done.
+   */
+  boolean reaches(Series series, Erasure parsed) {
+    return series.name().equals(dataset)
+        && (isOfLaterNamesake(series)
+            ? parsed.liftedCut() <= parsed.doneCut()
+            : series.source().id() == datasetId);
+  }
+
+  boolean isOfLaterNamesake(Series series) {
+    return series.name().equals(dataset) && series.source().id() < datasetId;
   }
 }

@@ -2,8 +2,11 @@ package io.gridfold.cli.repository;
 
 import io.gridfold.api.Service;
 import io.gridfold.cli.repository.HourObject.Fate;
+import io.gridfold.reading.Box;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -70,6 +73,30 @@ public record Series(
         id, name, source, isDeleted, retentionMillis, tags, unrestored, quantity, others);
   }
 
+  Series replacedBy(Map<String, Rewriting.Replacement> byKey) {
+    return with(objects.stream().flatMap(one -> one.replacedBy(byKey.get(one.key()))).toList());
+  }
+
+  /** It still has all that it had at a cut from this time on, unless some was given up. */
+  public long keptFromMillis(long cut) {
+    return objects.stream()
+        .filter(object -> object.cut() <= cut)
+        .mapToLong(HourObject::keptFromMillis)
+        .min()
+        .orElse(Box.FOREVER);
+  }
+
+  /** With the oldest times that an earlier backup has of it, and that have left since. */
+  public Series reachingBackTo(Series earlier) {
+    long fromMillis = keptFromMillis(earlier.source.at().cut());
+    var byKey = new LinkedHashMap<String, HourObject>();
+    Stream.concat(
+            earlier.objects.stream().filter(object -> object.keptFromMillis() < fromMillis),
+            objects.stream())
+        .forEach(object -> byKey.putIfAbsent(object.key(), object));
+    return with(List.copyOf(byKey.values()));
+  }
+
   public Series only(Predicate<HourObject> wanted) {
     return with(objects.stream().filter(wanted).toList());
   }
@@ -108,7 +135,7 @@ public record Series(
     return state.sourceOf(this) == null ? asDeleted() : this;
   }
 
-  Series asDeleted() {
+  public Series asDeleted() {
     return with(true, objects.stream().map(object -> object.with(Fate.DELETED)).toList());
   }
 

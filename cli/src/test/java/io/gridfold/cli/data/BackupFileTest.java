@@ -23,6 +23,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 /** A single file that a later backup replaces, from a made-up node. */
@@ -44,6 +46,41 @@ class BackupFileTest {
     Files.write(file, stream(11, 11));
     backUp(stream(20, 11));
     assertArrayEquals(stream(20, 11), Files.readAllBytes(file));
+  }
+
+  /** The file's dataset keeps 900 ms, and has the horizon 100. */
+  @ParameterizedTest
+  @CsvSource({
+    "900, 200, 0, '', false",
+    "2000, 0, 100, '', false",
+    "50, 1000, 0, '', true",
+    "900, 200, 1000, '', true",
+    "900, 200, 0, 'from,file1.10=0-9', true",
+    "900, 200, 0, 'from,file1.9=0-9', false"
+  })
+  void soDoesOneFromBeforeAChangedRetentionOrThatIsBeingRestored(
+      long retention, long horizon, long fallen, String marks, boolean stays) throws IOException {
+    byte[] old = stream(10, new Service.DatasetInfo("speed", 900, 100));
+    byte[] next =
+        stream(
+            20,
+            new Service.DatasetInfo(
+                "speed",
+                retention,
+                horizon,
+                Tags.NONE,
+                fallen == 0 ? Map.of() : Map.of(5, fallen),
+                Unrestored.parse(marks),
+                0,
+                ""));
+    Files.write(file, old);
+    if (stays) {
+      String said = assertThrows(IOException.class, () -> backUp(next)).getMessage();
+      assertTrue(said.contains("--overwrite"), said);
+    } else {
+      backUp(next);
+    }
+    assertArrayEquals(stays ? old : next, Files.readAllBytes(file));
   }
 
   @Test
@@ -108,6 +145,10 @@ class BackupFileTest {
     var dataset =
         new Service.DatasetInfo(
             "speed", 0, 0, Tags.parse("class:car"), Map.of(), Unrestored.NONE, lostAt, "");
+    return stream(cut, dataset);
+  }
+
+  private static byte[] stream(long cut, Service.DatasetInfo dataset) {
     return stream(new Service.Catalog(cut, List.of(dataset), Map.of("speed", 1), Map.of(1L, 7L)));
   }
 

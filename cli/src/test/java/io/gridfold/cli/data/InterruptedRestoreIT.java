@@ -242,10 +242,11 @@ class InterruptedRestoreIT {
     String target = exchange.getRequestURI().toString();
     int change = method.equals("PUT") || changes.get() >= 2 ? changes.incrementAndGet() : 2;
     boolean passes = change == 2 && target.startsWith("/v1/");
+    var body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
     reply(
         exchange,
         change == 1 ? 503 : change == 2 ? 200 : 400,
-        passes ? client.request(method, target, null).toString() : "{}");
+        passes ? client.request(method, target, body.isEmpty() ? null : body).toString() : "{}");
   }
 
   private static void reply(HttpExchange exchange, int status, String text) throws IOException {

@@ -307,4 +307,58 @@ class ArchiveTest extends BackupRig {
     backUp(40);
     assertEquals(Set.of(old), kept());
   }
+
+  @Test
+  void aMergeIntoTheSavedDatasetAddsWhatThatHasLostSince() throws IOException {
+    old = cluster.write("speed", 100);
+    recent = cluster.write("speed", 1);
+    backUp(0);
+    assertEquals(Periods.NONE, newTo(newest(), living(newest()), Map.of()));
+    cluster.retain("speed", 30);
+    assertEquals(Periods.NONE, newTo(newest(), living(newest()), Map.of()));
+    cluster.retain("speed", 0);
+    assertEquals(hourUpTo(old), newTo(newest(), living(newest()), Map.of()));
+    cluster.lose(recent);
+    assertEquals(hourUpTo(old).plus(hourUpTo(recent)), newTo(newest(), living(newest()), Map.of()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"deleted,1", "deleted,9", "forever,1", "retained,1", "retained,9"})
+  void noJumpOfAllClocksDropsAReadingUntilItIsConfirmed(String dataset, int jumps)
+      throws IOException {
+    archive();
+    believesClocks = false;
+    switch (dataset) {
+      case "deleted" -> cluster.delete("speed");
+      case "forever" -> cluster.retain("speed", 0);
+      default -> {}
+    }
+    for (int jump = 0; jump < jumps; jump++) {
+      cluster.pass(450 / jumps);
+      backUp(400);
+      for (int night = 0; night < 3; night++) {
+        cluster.pass(1);
+        backUp(400);
+      }
+    }
+    assertEquals(Set.of(old, recent), kept());
+    assertTrue(notes.contains("the clocks have jumped"), notes::toString);
+    believesClocks = true;
+    backUp(400);
+    assertEquals(dataset.equals("forever") ? Set.of(recent) : Set.of(), kept());
+  }
+
+  /** Longer gaps than a week are believed once they have recurred. */
+  @ParameterizedTest
+  @CsvSource({"1,301", "7,301", "30,360"})
+  void regularBackupsAgeTheRepositoryUnasked(int gapDays, int days) throws IOException {
+    archive();
+    believesClocks = false;
+    for (int day = 0; day <= days; day += gapDays) {
+      assertTrue(day > 300 || kept().contains(old));
+      cluster.pass(gapDays);
+      backUp(400);
+    }
+    assertEquals(Set.of(recent), kept());
+  }
 }

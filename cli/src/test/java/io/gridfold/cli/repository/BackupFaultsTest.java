@@ -110,7 +110,7 @@ class BackupFaultsTest extends BackupRig {
     store.failReads(store.keys("manifests/").getLast()::equals);
     assertEquals(2, newest().number());
     store.flip(store.keys("copies/").getLast());
-    assertEquals(first, new Repository(store).findByCut(first.cut()));
+    assertEquals(first, new Repository(store).findByCut(first.cut(), _ -> {}));
     assertThrows(IOException.class, this::newest);
   }
 

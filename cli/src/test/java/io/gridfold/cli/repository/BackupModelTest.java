@@ -110,7 +110,7 @@ class BackupModelTest extends BackupRig {
     for (Place place : places) {
       store = place.store;
       for (Saved saved : restorableOf(place)) {
-        Manifest manifest = new Repository(store).findByNumber(saved.number);
+        Manifest manifest = new Repository(store).findByNumber(saved.number, _ -> {});
         assertEquals(saved.kept, copiesIn(manifest), because("a backup never changes"));
         assertEquals(saved.restorable, copyOf(living(manifest)).readings());
       }
@@ -159,7 +159,7 @@ class BackupModelTest extends BackupRig {
     int number = pick(restorableOf(place)).number;
     MemoryStore own = store;
     store = place.store;
-    Manifest backup = new Repository(store).findByNumber(number);
+    Manifest backup = new Repository(store).findByNumber(number, _ -> {});
     Predicate<Series> isNamed = one -> one.name().equals(name);
     List<Series> all = backup.series().stream().filter(isNamed).toList();
     int only = all.isEmpty() || random.nextInt(3) > 0 ? -1 : random.nextInt(all.size());

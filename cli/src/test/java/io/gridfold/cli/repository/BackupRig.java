@@ -9,6 +9,7 @@ import io.gridfold.cli.repository.MadeUpCluster.Reading;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ class BackupRig implements BackupRun.Operator {
   boolean saysYes;
   final List<String> asked = new CopyOnWriteArrayList<>();
   boolean clocksAgree = true;
+  boolean believesClocks = true;
   BackupRun.Outcome outcome;
 
   /** Says whether the backup is whole. A keep of 0 days is none. */
@@ -185,6 +187,17 @@ class BackupRig implements BackupRun.Operator {
   @Override
   public void confirmGivingUp(List<String> losses) {
     answer("give up");
+  }
+
+  @Override
+  public void confirmErasing(List<NamesakeLoss> losses) {
+    answer("erase " + losses.stream().mapToLong(NamesakeLoss::rows).sum());
+  }
+
+  @Override
+  public boolean believesClocks(Instant repositoryTime, List<Series> losses) {
+    notes.add("the clocks have jumped");
+    return believesClocks;
   }
 
   private void answer(String question) {

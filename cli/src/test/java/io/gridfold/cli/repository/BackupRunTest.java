@@ -182,8 +182,8 @@ class BackupRunTest {
     assertEquals(7, store().list("manifests").size());
     assertEquals(7, store().list("copies").size());
     assertEquals(7 + 1, store().list("readings").size());
-    assertEquals(Set.of(4L), restore(repository().findByCut(4)));
-    assertThrows(IOException.class, () -> repository().findByCut(3));
+    assertEquals(Set.of(4L), restore(repository().findByCut(4, _ -> {})));
+    assertThrows(IOException.class, () -> repository().findByCut(3, _ -> {}));
   }
 
   @Test

@@ -74,7 +74,7 @@ class ErasedBackupsTest extends BackupRig {
     var repository = new Repository(store);
     var needed = new HashSet<String>();
     for (int number : repository.backups()) {
-      Manifest backup = repository.findByNumber(number);
+      Manifest backup = repository.findByNumber(number, _ -> {});
       var erased = new ErasedReadings(rewritten ? List.of() : backup.erasures());
       assertEquals(expected.get(number), read(living(backup), erased), "backup " + number);
       backup.objects().forEach(object -> needed.add(object.key()));
@@ -215,10 +215,16 @@ class ErasedBackupsTest extends BackupRig {
     backUp(400);
     assertEquals(Set.of(other), read(newest().series(), new ErasedReadings(newest().erasures())));
     cluster.store(erased, 0);
+    List<String> objects = store.keys("readings/");
+    assertThrows(IllegalStateException.class, () -> rewrite(400));
+    assertTrue(store.keys("readings/").containsAll(objects));
+    assertEquals(List.of("erase 1"), asked);
+    saysYes = true;
     assertTrue(rewrite(400));
     var none = new ErasedReadings(List.of());
     assertEquals(Set.of(erased), read(living(newest()), new ErasedReadings(newest().erasures())));
-    assertEquals(Set.of(other), read(new Repository(store).findByNumber(1).series(), none));
+    assertEquals(
+        Set.of(other), read(new Repository(store).findByNumber(1, _ -> {}).series(), none));
   }
 
   @Test
@@ -234,5 +240,85 @@ class ErasedBackupsTest extends BackupRig {
     assertTrue(rewrite(0));
     assertEquals(Set.of(other), read(newest().series(), new ErasedReadings(List.of())));
     assertFalse(store.objects.containsKey(key));
+  }
+
+  /** A forgotten erasure stays what it was when a backup last saw it. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, true"})
+  void aLiftedOneReachesNoOlderSeries(boolean lifted, boolean forgotten) throws IOException {
+    Reading archived = cluster.write(NAME, 1);
+    backUp(400);
+    cluster.delete(NAME);
+    String erasure = cluster.erase(NAME, 0, Long.MAX_VALUE);
+    cluster.advance(NAME, erasure);
+    backUp(400);
+    cluster.advance(NAME, erasure);
+    if (lifted) {
+      backUp(400);
+    }
+    if (forgotten) {
+      cluster.advance(NAME, erasure);
+    }
+    saysYes = !lifted;
+    assertTrue(rewrite(400));
+    assertEquals(lifted ? Set.of(archived) : Set.of(), restored(1));
+  }
+
+  private Set<Reading> restored(int number) throws IOException {
+    Manifest backup = new Repository(store).findByNumber(number, notes::add);
+    return read(backup.series(), new ErasedReadings(backup.erasures()));
+  }
+
+  /** Backup 1 has two readings of one hour, and backup 2 knows that one is erased. */
+  private Reading eraseAnother(boolean rewrites) throws IOException {
+    Reading erased = cluster.write(NAME, 1);
+    Reading other = cluster.write(NAME, 1);
+    backUp(0);
+    cluster.advance(NAME, cluster.erase(NAME, erased.value(), erased.value()));
+    assertTrue(rewrites ? rewrite(0) : backUp(0, false));
+    return other;
+  }
+
+  @Test
+  void anEarlierBackupIsNotReadWithoutTheErasuresOfAnUnreadableOne() throws IOException {
+    Reading other = eraseAnother(false);
+    store.failReads(key -> key.matches("(manifests|copies)/0*2.*"));
+    assertEquals(Set.of(other), restored(1));
+    store.objects.remove("runs/00000002-ended.json.gz");
+    assertRefused("Input/output error", () -> restored(1));
+    loseAfter(1, true);
+    store.objects.put("manifests/00000002.json.gz", new byte[9]);
+    store.fault = MemoryStore.Fault.NONE;
+    assertEquals(2, restored(1).size());
+    assertTrue(notes.getLast().contains("which erasures backup 2 knew"), notes::toString);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void erasuresAndReplacementsOutlastTheirManifest(boolean rewrites) throws IOException {
+    Reading other = eraseAnother(rewrites);
+    loseAfter(1, true);
+    assertEquals(Set.of(other), restored(1));
+    assertEquals(Set.of(other), read(salvage().series(), new ErasedReadings(salvage().erasures())));
+    assertEquals(1, salvage().objects().count());
+    saysYes = true;
+    assertTrue(giveUp(0));
+    assertEquals(Set.of(other), restored(1));
+    assertEquals(Set.of(other), restored(3));
+  }
+
+  @Test
+  void aRestoreFollowsARewritingThatOvertakesIt() throws IOException {
+    var all = IntStream.range(0, 60).mapToObj(at -> cluster.write(NAME, at % 30)).toList();
+    backUp(0);
+    var reader = new FollowingReader(new Repository(store), newest(), newest().objects().toList());
+    cluster.advance(NAME, cluster.erase(NAME, all.get(0).value(), all.get(39).value()));
+    assertTrue(rewrite(0));
+    var values = new HashSet<Long>();
+    for (int object = 0; object < 30; object++) {
+      reader.next(
+          rows -> IntStream.range(0, rows.size()).forEach(row -> values.add(rows.valueE6()[row])));
+    }
+    assertEquals(Set.copyOf(all.subList(40, 60).stream().map(Reading::value).toList()), values);
   }
 }

@@ -40,7 +40,8 @@ class LostBackupsTest extends BackupRig {
     backUpNights(1 + lost);
     loseAfter(1, hasNotes);
     assertBothStop(lost == 1 ? "backup 2" : "backups 2 to 3");
-    assertEquals(1, copyOf(new Repository(store).findByNumber(1).series()).readings().size());
+    assertEquals(
+        1, copyOf(new Repository(store).findByNumber(1, _ -> {}).series()).readings().size());
     Map<Reading, Set<String>> salvaged = salvaged();
     assertEquals(cluster.readings().keySet(), salvaged.keySet());
     assertEquals(hasNotes ? 0 : lost, salvaged.values().stream().filter(Set::isEmpty).count());
@@ -263,7 +264,12 @@ class LostBackupsTest extends BackupRig {
     assertEquals(1, newest().number());
     backUp(400);
     assertEquals(1, store.keys(".rows").size());
-    assertEquals(List.of("runs/00000002-ended.json.gz"), store.keys("runs/"));
+    assertEquals(
+        List.of(
+            "runs/00000001-succeeded.json.gz",
+            "runs/00000002-ended.json.gz",
+            "runs/00000002-succeeded.json.gz"),
+        store.keys("runs/"));
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import io.gridfold.reading.Hours;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Tag;
 import io.gridfold.reading.Tags;
+import io.gridfold.reading.Unrestored;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
@@ -48,6 +49,8 @@ final class MadeUpCluster {
     int id;
     long retentionMillis;
     Tags tags = Tags.NONE;
+    Unrestored unrestored = Unrestored.NONE;
+    long lostAt;
 
     long horizonMillis(long nowMillis) {
       return retentionMillis == 0 ? 0 : nowMillis - retentionMillis;
@@ -124,7 +127,7 @@ final class MadeUpCluster {
     data.readings.keySet().removeIf(reading -> reading.timeMillis < data.horizonMillis(nowMillis));
   }
 
-  /** A ledger remembers its last 500 leaders. */
+  /** This ledger remembers only its last 500 leaders. */
   void changeLeaders(int times) {
     IntStream.range(0, times).forEach(_ -> start());
     writers
@@ -217,7 +220,13 @@ final class MadeUpCluster {
 
   /** As when its loss is accepted. */
   void lose(Reading reading) {
-    change(reading.dataset).readings.remove(reading);
+    Data data = change(reading.dataset);
+    data.readings.remove(reading);
+    data.lostAt = cut;
+  }
+
+  void mark(String name, Unrestored marks) {
+    change(name).unrestored = marks;
   }
 
   void delete(String name) {
@@ -261,7 +270,14 @@ final class MadeUpCluster {
     datasets.forEach((name, data) -> {
       infos.add(
           new Service.DatasetInfo(
-              name, data.retentionMillis, data.horizonMillis(nowMillis), data.tags, data.fallen));
+              name,
+              data.retentionMillis,
+              data.horizonMillis(nowMillis),
+              data.tags,
+              data.fallen,
+              data.unrestored,
+              data.lostAt,
+              ""));
       ids.put(name, data.id);
       if (!data.erasures.isEmpty()) {
         erasures.put(name, List.copyOf(data.erasures.values()));

@@ -1,0 +1,169 @@
+package io.gridfold.cli.data;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.cli.fixture.Gate;
+import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.cli.fixture.TestCluster;
+import io.gridfold.client.ErasureState;
+import io.gridfold.client.GridfoldException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** However a restore breaks off, a merge gives what an unbroken one would have. */
+class ResumedRestoreIT {
+  private static final String ROWS = "a,2020-01-01T00:00:00Z,1,2,3\nb,2020-01-02T00:00:00Z,1,2,3\n";
+
+  @TempDir Path dir;
+  @AutoClose private TestCluster cluster;
+  private io.gridfold.client.Gridfold client;
+  private Path repository;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = TestCluster.start(dir.resolve("node"), 1);
+    client = io.gridfold.client.Gridfold.at(List.of(cluster.url(0))).build();
+    repository = dir.resolve("repository");
+  }
+
+  private Gridfold.Result run(Object... words) throws Exception {
+    return Gridfold.run(
+        Stream.concat(Stream.of(words), Stream.of("--url", cluster.urls())).toArray());
+  }
+
+  /** The restore gets so many requests with these words through, and then breaks off. */
+  private void breakOff(String words, int passed, Path saved) throws Exception {
+    var left = new AtomicInteger(passed);
+    try (var gate =
+        new Gate(
+            cluster.url(0), request -> !request.contains(words) || left.getAndDecrement() > 0)) {
+      assertEquals(1, Gridfold.run("restore", saved, "--merge", "--url", gate.url()).status());
+    }
+    assertTrue(left.get() < 0);
+  }
+
+  private Path backUp(boolean toFile) throws Exception {
+    Path file = dir.resolve("all.backup");
+    run("backup", toFile ? file : "--to=" + repository).succeeded();
+    return toFile ? file : repository;
+  }
+
+  private void writeLine(String measurement) {
+    String line = measurement + ",sensor=z lat=1,lon=2,value=3 1600000000000000000";
+    var _ =
+        client.write(
+            "speed", "text/x-line-protocol", line.getBytes(StandardCharsets.UTF_8), Map.of());
+  }
+
+  private void erase(String id) {
+    client.request("GET", "/v1/datasets", null);
+    client.request(
+        "PUT",
+        "/v1/datasets/speed/erasures/" + id,
+        "{\"sensors\": [\"%s\"], \"to\": \"2021-01-01T00:00:00Z\"}".formatted(id));
+  }
+
+  private List<String> erasures() {
+    return client.erasures("speed").stream().map(ErasureState::id).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewDatasetGetsItsMeasurementsAndErasuresEvenWithNoReadings(boolean isEmpty)
+      throws Exception {
+    run("measurements", "speed", "cars", "trucks").succeeded();
+    if (!isEmpty) {
+      cluster.write(0, "speed", Samples.HEADER + ROWS);
+    }
+    erase("x");
+    erase("y");
+    Path saved = backUp(isEmpty);
+    run("delete", "speed", "--yes").succeeded();
+    breakOff("/erasures/", 1, saved);
+    run("restore", saved, "--merge").succeeded();
+    assertEquals(List.of("x", "y"), erasures());
+    assertEquals(isEmpty ? 0 : 2, cluster.totals(0, "speed").get("count").asInt());
+    assertEquals(400, assertThrows(GridfoldException.class, () -> writeLine("wind")).status());
+    writeLine("cars");
+    writeLine("trucks");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSavedDatasetRefusesWhatItsRetentionDroppedUntilThatIsBack(boolean toFile)
+      throws Exception {
+    cluster.write(0, "speed", Samples.HEADER + ROWS);
+    Path saved = backUp(toFile);
+    run("retention", "speed", "30m", "--yes").succeeded();
+    run("retention", "speed", "forever", "--yes").succeeded();
+    breakOff("/readings", 0, saved);
+    assertEquals(503, cluster.get(0, "/v1/datasets/speed/aggregate").statusCode());
+    run("restore", saved, "--merge").succeeded();
+    breakOff("/readings", 0, saved);
+    assertEquals(2, cluster.totals(0, "speed").get("count").asInt());
+  }
+
+  @Test
+  void aLaterBackupFinishesTheRestoreOfADeletedDataset() throws Exception {
+    cluster.write(0, "speed", Samples.HEADER + ROWS);
+    backUp(false);
+    run("delete", "speed", "--yes").succeeded();
+    breakOff("/readings", 0, repository);
+    backUp(false);
+    run("restore", repository, "--merge").succeeded();
+    assertEquals(2, cluster.totals(0, "speed").get("count").asInt());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterOneThatHasDroppedSomeTimesOpensThemOnlyWithTheFirst(boolean firstIsGone)
+      throws Exception {
+    cluster.write(
+        0, "speed", Samples.HEADER + ROWS + "c," + System.currentTimeMillis() + ",1,2,3\n");
+    backUp(false);
+    Path away = Files.move(repository.resolve("readings/speed/2020-01"), dir.resolve("away"));
+    Object[] restore = {"restore", repository, "--dataset=speed", "--as=study", "--merge"};
+    assertEquals(1, run(restore).status());
+    Files.move(away, repository.resolve("readings/speed/2020-01"));
+    run("retention", "speed", "1d", "--yes").succeeded();
+    backUp(false);
+    if (firstIsGone) {
+      Files.delete(repository.resolve("manifests/00000001.json.gz"));
+      Files.delete(repository.resolve("copies/00000001.json.gz"));
+      assertEquals(1, run(restore).status());
+      assertEquals(503, cluster.get(0, "/v1/datasets/study/aggregate").statusCode());
+    } else {
+      run(restore).succeeded();
+      assertEquals(3, cluster.totals(0, "study").get("count").asInt());
+    }
+  }
+
+  @Test
+  void aDryRunReadsEverythingBeforeItNamesADatasetThatExists() throws Exception {
+    cluster.write(0, "speed", Samples.HEADER + ROWS);
+    cluster.write(0, "gone", Samples.HEADER + ROWS);
+    backUp(false);
+    run("delete", "gone", "--yes").succeeded();
+    backUp(false);
+    var sound = run("restore", "--dry-run", repository);
+    assertEquals(1, sound.status());
+    assertTrue(sound.err().contains("the backup is sound"), sound.err());
+    Files.move(repository.resolve("readings/gone"), dir.resolve("away"));
+    var damaged = Gridfold.run("restore", "--dry-run", repository);
+    assertEquals(1, damaged.status());
+    assertTrue(damaged.err().contains("is missing. Backup 1 needs it"), damaged.err());
+  }
+}
