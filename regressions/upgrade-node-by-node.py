@@ -30,7 +30,7 @@ def trial() -> Verdict:
 
     def check(node: Node) -> None:
         least = len(acknowledged)
-        count = node.must("GET", "/v1/datasets/speed/aggregate").json()["count"]
+        count = node.must("GET", "/v1/datasets/speed/aggregate").json()["windows"][0]["count"]
         if count % ROWS or not least <= count // ROWS <= len(sent):
             wrong.append(f"{node} counted {count} after {least} writes of {ROWS}")
 

@@ -65,9 +65,9 @@ class MayStopTest {
     Member gone = scene.rig.health().inLedger("member").getFirst();
     stop(gone);
     assertSays(gone.name() + " does not answer", asked, others.getLast());
-    List<String> obstacles = ask(asked, gone.name()).resultNow();
-    assertEquals(1, obstacles.size(), obstacles::toString);
-    assertSays("the turn of node " + others.getLast().name(), asked, gone);
+    String turn = "It is the turn of node %s, which has 30 seconds to stop after each yes.";
+    assertEquals(
+        List.of(turn.formatted(others.getLast().name())), ask(asked, gone.name()).resultNow());
     awaitLeave(asked, gone);
     awaitLeave(asked, others.getLast());
   }
