@@ -120,7 +120,13 @@ public record Query(String dataset, Map<String, String> parameters, List<String>
 
   /** Pools the readings into a typical week, by the clock of a zone. The step must divide a day. */
   public Query typicalWeek(Duration step, ZoneId zone) {
-    return with("fold", "1w").with("step", step.toMillis() + "ms").with("tz", zone.getId());
+    // A fold has no windows, so it takes only the dates of days().
+    var unwindowed = new TreeMap<>(parameters);
+    unwindowed.remove("window");
+    return new Query(dataset, unwindowed, sensors)
+        .with("fold", "1w")
+        .with("step", step.toMillis() + "ms")
+        .with("tz", zone.getId());
   }
 
   /** The same for a typical day. */

@@ -29,6 +29,11 @@ public record Reading(
     return new Reading(sensor, time, lat, lon, value, more);
   }
 
+  /** With a name that is a number, or with whole degrees. */
+  public Reading tag(String tag, long number) {
+    return tag(tag, Long.toString(number));
+  }
+
   /** With an angle from 0 to 360. */
   public Reading tag(String tag, double degrees) {
     return tag(tag, Double.toString(degrees));

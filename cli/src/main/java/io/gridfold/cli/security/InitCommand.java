@@ -80,6 +80,8 @@ public final class InitCommand implements Callable<Integer> {
       Authority fresh = Authority.create();
       write(key, fresh.pem().key());
       write(certificate, fresh.pem().certificate());
+      System.out.printf(
+          "Made a new authority in %s, which no existing node or client trusts.%n", certificate);
     }
     return new Authority(new Authority.Pem(Files.readString(certificate), Files.readString(key)));
   }

@@ -124,13 +124,15 @@ class SecurityIT {
     assertKeptOut(null, 0, "only one of the two nodes has --security");
     assertKeptOut(secret("nodes/a"), 3, "is for CN=a, not for d");
     Path foreign = dir.resolve("foreign");
-    Gridfold.run("init", "--dir", foreign, "d=localhost").succeeded();
+    String founding = Gridfold.run("init", "--dir", foreign, "d=localhost").succeeded();
+    assertTrue(founding.contains("Made a new authority"), founding);
     Files.writeString(
         foreign.resolve("nodes/d/ca.pem"),
         Files.readString(secret("ca.pem")) + Files.readString(foreign.resolve("ca.pem")));
     assertKeptOut(foreign.resolve("nodes/d"), 3, "Cannot reach [^\\n]*(alert|ALERT)");
 
-    Gridfold.run("init", "--dir", secret(""), "d=localhost").succeeded();
+    String adding = Gridfold.run("init", "--dir", secret(""), "d=localhost").succeeded();
+    assertTrue(adding.startsWith("Copy the files"), adding);
     Process joiner = start(3, secret("nodes/d"));
     awaitReady(3);
     Reply answer = curl(3, token("read"), AGGREGATE, "");
