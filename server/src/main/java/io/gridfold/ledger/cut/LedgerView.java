@@ -8,7 +8,10 @@ import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.NodeInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,7 @@ public final class LedgerView {
   private @Nullable Change change;
   private LedgerState state = new LedgerState();
   private Chain recalled = Chain.NONE;
+  private NavigableMap<Long, Long> writers = Collections.emptyNavigableMap();
 
   public LedgerView(NodeId self, long bootNonce, Tuning tuning) {
     this.self = self;
@@ -39,6 +43,17 @@ public final class LedgerView {
 
   public Chain chain() {
     return state.chain;
+  }
+
+  /** Its chain's, by their first cuts. They may be many, so all catalogs share them. */
+  public NavigableMap<Long, Long> writers() {
+    List<Chain.Reign> reigns = state.chain.reigns();
+    if (writers.isEmpty() || writers.lastKey() != reigns.getLast().firstCut()) {
+      var all = new TreeMap<Long, Long>();
+      reigns.forEach(reign -> all.put(reign.firstCut(), reign.writer()));
+      writers = Collections.unmodifiableNavigableMap(all);
+    }
+    return writers;
   }
 
   /** Null unless the chain continues entries of an earlier release. */

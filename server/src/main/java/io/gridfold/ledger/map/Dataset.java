@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A dataset. Its id is never used again, so rows on their way to a deleted one go nowhere.
@@ -159,22 +160,32 @@ public record Dataset(
 
   /** Throws a refusal if a restore has yet to load readings of a box's times. */
   public void requireRestored(Box box) {
-    if (!unrestored.isEmpty()) {
-      Periods missing =
-          Unrestored.parse(unrestored)
-              .all()
-              .within(Periods.of(Math.max(box.fromMillis(), horizonMillis), box.untilMillis()));
-      if (!missing.isEmpty()) {
-        throw new Refusal(
-            Refusal.Reason.UNAVAILABLE,
-            ("the restore of %1$s has not loaded all readings between %2$s and %3$s. If it has ended, run it again with --merge,"
-                    + " or do without them by DELETE /v1/datasets/%1$s/restore")
-                .formatted(
-                    name,
-                    Instant.ofEpochMilli(missing.list().getFirst().fromMillis()),
-                    Instant.ofEpochMilli(missing.list().getLast().untilMillis())));
-      }
+    if (unrestoredWords(box) instanceof String words) {
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, "the " + words);
     }
+  }
+
+  /** For the status, while queries of some times are refused. */
+  public Stream<String> warnings() {
+    return Stream.ofNullable(unrestoredWords(Box.ALL)).map(words -> "The " + words + ".");
+  }
+
+  private @Nullable String unrestoredWords(Box box) {
+    if (unrestored.isEmpty()) {
+      return null;
+    }
+    Periods missing =
+        Unrestored.parse(unrestored)
+            .all()
+            .within(Periods.of(Math.max(box.fromMillis(), horizonMillis), box.untilMillis()));
+    return missing.isEmpty()
+        ? null
+        : ("restore of %1$s has not loaded all readings between %2$s and %3$s. If it has ended, run it again with --merge,"
+                + " or do without them by DELETE /v1/datasets/%1$s/restore")
+            .formatted(
+                name,
+                Instant.ofEpochMilli(missing.list().getFirst().fromMillis()),
+                Instant.ofEpochMilli(missing.list().getLast().untilMillis()));
   }
 
   public Dataset raised(long newRetentionMillis, long newHorizonMillis) {
