@@ -66,6 +66,12 @@ final class InputBenchmark {
               LINE.replace("=%s", "=my\\ %s")),
           new Feed("nested ndjson", InputFormat.NDJSON, PATHS, "%s", NESTED),
           new Feed("nested, rows=", InputFormat.JSON, PATHS + " rows=all", "{'all':[%s]}", NESTED),
+          new Feed(
+              "shared time",
+              InputFormat.JSON,
+              "rows=all",
+              "{'all':[%s],'time':1767600000000}",
+              "{'sensor':'%s','lat':%3$s,'lon':%4$s,'value':%5$s}"),
           new Feed("geojson", InputFormat.GEOJSON, "sensor=id", "{'features':[%s]}", POINT),
           new Feed(
               "geojson, escapes",

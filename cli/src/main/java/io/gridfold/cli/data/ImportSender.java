@@ -43,7 +43,9 @@ final class ImportSender {
         // It goes alone, so that all later batches can name the dataset that it makes.
         uploader.send(dataset, tags, rows, known.addTo(type));
         uploader.await();
-        target.refreshOnceMadeBy(uploader.cut(dataset));
+        if (uploader.cut(dataset) > 0) {
+          target.refreshOnceMadeBy(uploader.cut(dataset));
+        }
         return;
       }
     }

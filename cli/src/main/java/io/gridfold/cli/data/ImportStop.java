@@ -1,6 +1,7 @@
 package io.gridfold.cli.data;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
@@ -49,16 +50,20 @@ final class ImportStop implements AutoCloseable {
     }
     String rest = endsWithin(COUNTING) ? "" : ", with any that were not yet read";
     long dropped = run.goodRows() - uploader.acknowledgedRows() - uploader.unstoredRows();
+    var losses = new ArrayList<String>();
+    if (dropped != 0 || !rest.isEmpty()) {
+      losses.add(
+          Progress.count(dropped, "reading") + " that the cluster had not acknowledged" + rest);
+    }
+    if (run.droppedLines() > 0) {
+      losses.add(Progress.count(run.droppedLines(), "row") + " that could not be read");
+    }
     Progress.say(
         "stopped: imported "
             + Progress.count(uploader.acknowledgedRows(), "reading")
             + uploader.unstoredNote()
             + "; dropped "
-            + (dropped == 0 && rest.isEmpty()
-                ? "none"
-                : Progress.count(dropped, "reading")
-                    + " that the cluster had not acknowledged"
-                    + rest)
+            + (losses.isEmpty() ? "none" : String.join(", and ", losses))
             + run.skippedNote());
   }
 

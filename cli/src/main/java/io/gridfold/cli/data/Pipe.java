@@ -49,6 +49,7 @@ final class Pipe extends InputStream {
   private boolean ended;
   private boolean stopped;
   private boolean inLine;
+  private boolean live;
 
   Pipe(InputStream source, Stop stop) {
     this.stop = stop;
@@ -85,6 +86,7 @@ final class Pipe extends InputStream {
     while (start.size() < bytes && !ended && !(isDue() && suffice.test(start.toByteArray()))) {
       start.writeBytes(next());
     }
+    live = !ended && isDue();
     chunk = start.toByteArray();
     return Arrays.copyOf(chunk, Math.min(chunk.length, bytes));
   }
@@ -92,6 +94,11 @@ final class Pipe extends InputStream {
   /** Runs that inside a read, on the reader's thread. */
   void eachSecond(Runnable action) {
     eachSecond = action;
+  }
+
+  /** Whether it has lasted so long that its rows go on as they come. */
+  boolean isLive() {
+    return live;
   }
 
   /** Whether the bytes so far have no last line end. */
@@ -113,6 +120,7 @@ final class Pipe extends InputStream {
       }
       if (isDue()) {
         ranNanos = System.nanoTime();
+        live = true;
         try {
           eachSecond.run();
         } catch (RuntimeException e) {

@@ -2,9 +2,13 @@ package io.gridfold.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.reading.Tags;
+import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -13,8 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +42,9 @@ class LivePipeTest {
           `` | a,1700000000000,1.5,2,%d~ | sensor,time,lat,lon,value
           `` | {"sensor":"a","time":1700000000000,"lat":1.5,"lon":2,"value":%d}~ |
           `` | {"sensor":"a","time":1.700000000001e12,"lat":1.5,"lon":2,"value":%d}~ |
+          online~ | {"sensor":"a","time":1700000000000,"lat":1.5,"lon":2,"value":%d}~ |
+          [2,1.5],"value":7}~ | {"sensor":"a","time":1700000000000,"lat":1.5,"lon":2,"value":%d}~ |
+          0000000~ | speed,id=a lat=1.5,lon=2,speed=%d 1700000000000000000~ |
           [~ | {"sensor":"a","time":1700000000000,"lat":1.5,"lon":2,"value":%d},~ |
           `` | speed,id=a lat=1.5,lon=2,speed=%d 1700000000000000000~ |
           `` | {"type":"Feature","id":"a","geometry":{"coordinates":[2,1]},"properties":{"time":1700000000000,"value":%d}}~ |
@@ -58,6 +67,42 @@ class LivePipeTest {
       stop.set(true);
       reading.get();
       assertEquals(List.of(), List.copyOf(values));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          sensor,time,lat,lon,kmh~ | a,1700000000000,1.5,2,4~ | | 4 | no column is named "value"
+          {"sensor":"a","r":[ | {"time":1700000000000,"lat":1.5,"lon":2,"value":4},~ | r | 3 | had not ended
+          """)
+  void aStopCountsTheLinesThatCouldNotBeReadYet(
+      String top, String row, String rows, int lines, String cause) throws Exception {
+    var options = InputOptions.of(rows == null ? Map.of() : Map.of("rows", rows));
+    var in = new ByteArrayInputStream(bytes(top + row.repeat(3)).array());
+    try (var pipe = new Pipe(in, _ -> true)) {
+      var reader =
+          ImportReader.ofPipe(pipe, new ImportReader.Settings(null, options, false, false, false));
+      reader.read(_ -> {}, _ -> fail("no row can be stored"));
+      assertEquals(lines, reader.droppedLines());
+      assertTrue(reader.dropCause().contains(cause), reader.dropCause());
+    }
+  }
+
+  @Test
+  void theRowsAboveABadOneGoOn() throws Exception {
+    String row = "a,1700000000000,1.5,2,%s~";
+    var channel = java.nio.channels.Pipe.open();
+    try (var out = channel.sink()) {
+      var reading = read(Channels.newInputStream(channel.source()), InputOptions.DEFAULTS);
+      out.write(bytes("sensor,time,lat,lon,value~" + row.formatted(1)));
+      assertEquals(1_000_000, values.take());
+      out.write(bytes(row.formatted(2) + row.formatted("x")));
+      assertEquals(2_000_000, values.take());
+      assertThrows(ExecutionException.class, reading::get);
     }
   }
 

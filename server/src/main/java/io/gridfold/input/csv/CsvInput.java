@@ -103,6 +103,7 @@ public final class CsvInput {
   }
 
   private @Nullable CsvLayout endTop() {
+    batches.noteWaiting(0, 0);
     CsvTop.Start start = top.end();
     linesAboveRows = start.linesAboveRows();
     batches.passOver(start.passedOver());
@@ -140,7 +141,7 @@ public final class CsvInput {
 
   private void readTop(InputStream in) throws IOException {
     try {
-      builder().ofCsvRecord(in).skipLines(top::take, Integer.MAX_VALUE);
+      builder().ofCsvRecord(in).skipLines(this::takeTopLine, Integer.MAX_VALUE);
     } catch (CsvParseException e) {
       if (!(e.getCause() instanceof EOFException)) {
         throw InputFormat.CSV.fault(
@@ -149,6 +150,11 @@ public final class CsvInput {
       // A gzip stream that is cut short ends with the same exception, and now throws it again.
       in.readNBytes(1);
     }
+  }
+
+  private boolean takeTopLine(String line) {
+    batches.noteWaiting(top.linesTaken() + 1, 0);
+    return top.take(line);
   }
 
   private void readRows(

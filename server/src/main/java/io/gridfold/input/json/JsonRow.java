@@ -50,7 +50,7 @@ final class JsonRow {
               ? "; for an array, name each field's place, from 0, as in sensor=0, time=3, lon=5 and lat=6"
               : "");
     }
-    readValue(parser, root);
+    readValue(parser, root, false);
     return null;
   }
 
@@ -61,7 +61,12 @@ final class JsonRow {
 
   /** Reads the current value, whose key this is. */
   void readValue(JsonParser parser, InputKey key) {
-    readValue(parser, key, false);
+    readValue(
+        parser,
+        key,
+        parser.currentToken().isStructStart()
+            && parser.currentName() instanceof String name
+            && Hemispheres.tiesToPosition(name));
   }
 
   /** An enclosing key can tie a letter to a coordinate, but cannot excuse it. */
@@ -84,12 +89,15 @@ final class JsonRow {
       checkCrs(parser);
     } else if (key.inner() == null) {
       parser.skipChildren();
-    } else if (token.isStructStart()) {
-      boolean ties =
-          inPosition
-              || (parser.currentName() instanceof String name && Hemispheres.tiesToPosition(name));
-      for (int index = 0; !parser.nextToken().isStructEnd(); index++) {
-        readValue(parser, key.inside(nextKey(parser, index)), ties);
+    } else if (token == JsonToken.START_OBJECT) {
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        InputKey member = key.inside(name);
+        boolean isOpened = parser.nextToken().isStructStart() && member.inner() != null;
+        readValue(parser, member, inPosition || (isOpened && Hemispheres.tiesToPosition(name)));
+      }
+    } else if (token == JsonToken.START_ARRAY) {
+      for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+        readValue(parser, key.inside(Integer.toString(index)), inPosition);
       }
     }
   }

@@ -153,12 +153,13 @@ public final class Batches {
     waitListener = listener;
   }
 
-  void noteWaiting(int rows, long heapBytes) {
+  /** Takes how many rows or lines have been read, and cannot be judged yet. */
+  public void noteWaiting(int rows, long heapBytes) {
     waitingRows = rows;
     waitListener.accept(heapBytes);
   }
 
-  /** Those that have been read, and cannot be judged before their outer object ends. */
+  /** Those that wait for a header, or for the end of their outer object. */
   public int waitingRows() {
     return waitingRows;
   }

@@ -320,17 +320,24 @@ public final class InputOptions {
 
   /** These options, for input that may have tags which the dataset lacks. */
   public InputOptions droppingTags() {
-    var more = new HashMap<>(parameters);
-    more.put("drop_tags", "true");
-    return new InputOptions(more, destinations, limitsSkipping, readsPlainRows, stored, folders);
+    return with("drop_tags", "true");
   }
 
   /**
    * These options, for Parquet, Avro or Protobuf, where a time that looks like text was a number.
    */
   public InputOptions forTypedInput() {
+    return with("early_times", parameters.getOrDefault("early_times", "refuse"));
+  }
+
+  /** These options, with {@code on_error=skip}. */
+  public InputOptions skippingBadRows() {
+    return with("on_error", "skip");
+  }
+
+  private InputOptions with(String name, String value) {
     var more = new HashMap<>(parameters);
-    more.putIfAbsent("early_times", "refuse");
+    more.put(name, value);
     return new InputOptions(more, destinations, limitsSkipping, readsPlainRows, stored, folders);
   }
 
