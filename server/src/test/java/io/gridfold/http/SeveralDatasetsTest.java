@@ -109,6 +109,14 @@ class SeveralDatasetsTest {
     assertEquals("3 160", totals("soc"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"skip", "zero"})
+  void aReplyCountsTheValuesThatLinesLacked(String rule) {
+    var reply = node.send("POST", "/write?db=speed,charge&missing=" + rule, LINES);
+    assertEquals(204, reply.status());
+    assertEquals("charge=2", reply.header("Gridfold-Missing"));
+  }
+
   @Test
   void noShareIsStoredWhileOneDatasetAwaitsItsMeasurement() {
     write("soc", "?missing=skip", REPORTS).ok();

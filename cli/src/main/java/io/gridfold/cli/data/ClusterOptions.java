@@ -1,9 +1,9 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.cli.text.TextFile;
 import io.gridfold.client.ClientBuilder;
 import io.gridfold.client.Gridfold;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,8 +43,7 @@ public final class ClusterOptions {
     ClientBuilder builder =
         Gridfold.at(urls == null ? List.of("http://127.0.0.1:8400") : urls).refuseOlderNodes();
     try {
-      String token =
-          tokenFile == null ? System.getenv("GRIDFOLD_TOKEN") : Files.readString(tokenFile);
+      String token = tokenFile == null ? System.getenv("GRIDFOLD_TOKEN") : TextFile.read(tokenFile);
       if (token != null && (tokenFile != null || !token.isEmpty())) {
         builder.token(token);
       }

@@ -8,11 +8,11 @@ import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -98,13 +98,18 @@ final class ImportFiles {
     return false;
   }
 
-  /** The columns that a file's folders name, as {@code class=truck} does. */
-  static Map<String, String> partitionOf(Path file) {
-    var columns = new HashMap<String, String>();
-    for (Path folder : file.toAbsolutePath().resolveSibling("").normalize()) {
-      String[] pair = folder.toString().split("=", 2);
-      if (pair.length == 2) {
-        columns.put(unescaped(pair[0]), unescaped(pair[1]));
+  /**
+   * The columns that a file's folders name, as {@code class=truck} does. Those that a link leads
+   * into count too, but yield to the path as it was spelt.
+   */
+  static Map<String, String> partitionOf(Path file) throws IOException {
+    var columns = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+    for (Path place : List.of(file.toRealPath(), file.toAbsolutePath())) {
+      for (Path folder : place.resolveSibling("").normalize()) {
+        String[] pair = folder.toString().split("=", 2);
+        if (pair.length == 2) {
+          columns.put(unescaped(pair[0]), unescaped(pair[1]));
+        }
       }
     }
     return columns;

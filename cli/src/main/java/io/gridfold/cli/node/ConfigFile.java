@@ -1,8 +1,8 @@
 package io.gridfold.cli.node;
 
+import io.gridfold.cli.text.TextFile;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Properties;
@@ -18,7 +18,7 @@ final class ConfigFile {
   /** The file's options, under those of the command line. */
   static NodeOptions merge(Path file, ParseResult commandLine) throws IOException {
     var properties = new Properties();
-    properties.load(new StringReader(Files.readString(file).replace("\uFEFF", "")));
+    properties.load(new StringReader(TextFile.read(file)));
     var options = new NodeOptions();
     var parser = new CommandLine(options);
     var arguments = new ArrayList<String>();

@@ -3,6 +3,7 @@ package io.gridfold.cli.security;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
+import io.gridfold.cli.text.TextFile;
 import io.gridfold.http.client.Tokens;
 import io.gridfold.runtime.FileDisk;
 import io.gridfold.runtime.SecurityFolder;
@@ -47,7 +48,7 @@ final class SecretsFolder {
   }
 
   String token(String name) throws IOException {
-    return Files.readString(tokenFile(name)).strip();
+    return TextFile.read(tokenFile(name)).strip();
   }
 
   /** The lines of each node's list of tokens, by its file. Fails if a node would refuse one. */

@@ -1,6 +1,7 @@
 package io.gridfold.cli.security;
 
 import io.gridfold.cli.node.Names;
+import io.gridfold.cli.text.TextFile;
 import io.gridfold.http.client.Right;
 import io.gridfold.http.client.Tokens;
 import java.io.IOException;
@@ -95,7 +96,7 @@ public final class TokenCommand {
     if (!Files.exists(file)) {
       throw new IOException("there is no " + file + ". Put the token to revoke in that file");
     }
-    String token = Files.readString(file).strip();
+    String token = TextFile.read(file).strip();
     var remaining = new TreeMap<Path, List<String>>();
     lists.forEach((list, lines) ->
         remaining.put(list, lines.stream().filter(line -> !Tokens.grants(line, token)).toList()));

@@ -86,8 +86,7 @@ public final class ParseLimit extends FilterInputStream {
     return count;
   }
 
-  /** Throws unless the parsing may go on. */
-  public void check() {
+  private void check() {
     lease.requireOpen();
     long millis = TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - startNanos);
     if (workBytes <= ServerState.LOOP_BYTES && millis > LOOP_MILLIS) {
