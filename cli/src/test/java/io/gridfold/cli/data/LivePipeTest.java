@@ -42,6 +42,7 @@ class LivePipeTest {
           `` | a,1700000000000,1.5,2,%d~ | sensor,time,lat,lon,value
           `` | {"sensor":"a","time":1700000000000,"lat":1.5,"lon":2,"value":%d}~ |
           `` | {"sensor":"a","time":1.700000000001e12,"lat":1.5,"lon":2,"value":%d}~ |
+          sensor,time,lat,lon,value~ | a,1700000000000,52,13,%d.000~ |
           online~ | {"sensor":"a","time":1700000000000,"lat":1.5,"lon":2,"value":%d}~ |
           [2,1.5],"value":7}~ | {"sensor":"a","time":1700000000000,"lat":1.5,"lon":2,"value":%d}~ |
           0000000~ | speed,id=a lat=1.5,lon=2,speed=%d 1700000000000000000~ |

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * All store the same, and none succeeds in silence if a value's name is misspelt.
  */
 class TextWaysInIT {
-  private enum Form {
+  enum Form {
     CSV("text/csv"),
     NDJSON("application/x-ndjson"),
     OUTER_OBJECT("application/json"),
@@ -46,7 +46,7 @@ class TextWaysInIT {
     }
   }
 
-  private enum Way {
+  enum Way {
     WRITE,
     INFLUX,
     FILE,

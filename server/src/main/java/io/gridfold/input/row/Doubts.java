@@ -37,6 +37,7 @@ public final class Doubts {
   private final ArrayDeque<Row> waiting = new ArrayDeque<>(0);
   private char shownMark = NO_MARK;
   private char presumedMark = NO_MARK;
+  private long staleLine;
 
   Doubts(Batches batches) {
     this.batches = batches;
@@ -70,6 +71,14 @@ public final class Doubts {
     while (holdsRows() && (waiting.size() > MOST_ROWS || isSettled(waiting.element()))) {
       judge(waiting.remove());
     }
+  }
+
+  /** Judges the rows that have waited since the last call, as a slow feed's must be. */
+  public void judgeStale() {
+    while (holdsRows() && (waiting.element().line <= staleLine || isSettled(waiting.element()))) {
+      judge(waiting.remove());
+    }
+    staleLine = holdsRows() ? waiting.getLast().line : 0;
   }
 
   /** Judges the rows that still wait at the input's end. */
