@@ -27,6 +27,18 @@ Nanoseconds of CPU for a row, in bodies of 1,000. Each is a run's best, in three
 
 | input | 0.6.0 | now |
 | --- | --- | --- |
-@@
+| plain CSV | 118, 150, 138 | 116, 135, 137 |
+| other CSV | 318, 501, 352 | 339, 452, 508 |
+| CSV for three datasets | 1,062, 569, 733 | 643, 686, 657 |
+| plain NDJSON | 196, 220, 191 | 191, 291, 252 |
+| JSON with escapes | 595, 702, 507 | 575, 651, 762 |
+| the same, nested | 952, 1,394, 858 | 889, 1,031, 1,150 |
+| JSON for three datasets | 754, 852, 932 | 913, 820, 884 |
+| lines for three datasets | 1,320, 1,252, 1,365 | 1,661, 2,035, 1,149 |
+| `rows=` | 195, 206, 181 | 194, 206, 198 |
+| `rows=`, lacking a declared tag | 202, 219, 198 | 245, 278, 282 |
+| `rows=`, sharing a time | 2,278, 2,905, 3,007 | 816, 639, 860 |
+
+Only the last two differ by more than the runs do.
 
 My first version walked objects and arrays in one loop, and asked the parser for each enclosing name. Nested rows took 1,090 to 1,320 against 930 to 960. Separate loops brought that back. I also blamed a lambda for each key, but a reused object gained nothing.

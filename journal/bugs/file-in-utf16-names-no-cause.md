@@ -10,4 +10,4 @@
 
 **Cost.** Nothing.
 
-**Test.** Those of `TextFile`.
+**Test.** `TextFileTest`.
