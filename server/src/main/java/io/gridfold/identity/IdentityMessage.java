@@ -69,7 +69,8 @@ public sealed interface IdentityMessage extends Message {
    * The greeting of a node that has only its folder to go by.
    *
    * @param incarnation the cut at which that folder's ledger has last registered the receiver, or 0
-   * @param process the receiver's process that it registered there
+   * @param process the receiver's process that it registered there. If that ledger has five members
+   *     and has moved without the receiver, it is 0, and the cut is the ledger's last
    * @param group the newest members that it knows to be committed
    */
   record FolderGreeting(Greeting greeting, long incarnation, long process, Group group)

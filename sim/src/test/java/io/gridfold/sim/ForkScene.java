@@ -12,6 +12,7 @@ import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.identity.Contacts;
 import io.gridfold.ledger.cut.LedgerView;
+import io.gridfold.node.Assurances;
 import io.gridfold.node.salvage.Salvage;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -183,6 +184,13 @@ final class ForkScene {
 
   /** Runs copies of all folders at other addresses, writes there, and gives their folders. */
   List<SimDisk.Image> runTrial(int cuts) {
+    return runTrial(nodes, cuts, 2 * SECONDS);
+  }
+
+  /** The same for some of the nodes, which are told that the others are absent. */
+  List<SimDisk.Image> runTrial(List<Member> some, int cuts, long nanos) {
+    List<NodeId> absent =
+        nodes.stream().filter(node -> !some.contains(node)).map(node -> node.host().id()).toList();
     var addresses =
         voters.stream()
             .collect(
@@ -190,7 +198,7 @@ final class ForkScene {
                     node -> node.host().id(),
                     node -> Host.addressOf(new NodeId(node.name() + "t"))));
     var twins = new ArrayList<Member>();
-    for (Member node : nodes) {
+    for (Member node : some) {
       Host host = world.addHost(node.name() + "t", node.host().id());
       host.disk().rollBack(node.host().disk().snapshot());
       Contacts contacts =
@@ -198,11 +206,15 @@ final class ForkScene {
               ? new Contacts(addresses, List.of())
               : new Contacts(Map.of(), List.of(twins.getFirst().host().address()));
       twins.add(cluster.start(host, node.machine(), contacts));
+      if (!absent.isEmpty()) {
+        twins.getLast().assure(new Assurances(absent, false, false));
+        host.crash();
+      }
     }
     awaitReady(twins);
     write(twins.getFirst(), OTHER);
     passCuts(twins.getFirst(), cuts);
-    world.runFor(2 * SECONDS);
+    world.runFor(nanos);
     // This one is still in the buffer.
     write(twins.getFirst(), OTHER);
     world.runFor(10 * MILLIS);
