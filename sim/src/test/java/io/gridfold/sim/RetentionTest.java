@@ -117,6 +117,18 @@ class RetentionTest {
     assertFalse(lags());
   }
 
+  @Test
+  void aLongerRetentionDropsNothingThoughAllClocksHaveJumped() {
+    retain(5 * DAY);
+    write(4, 1);
+    skewAllClocks(365 * DAY);
+    world.runFor(20 * SECONDS);
+    retain(30 * DAY);
+    world.runFor(20 * SECONDS);
+    assertEquals(2, count());
+    assertTrue(lags());
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {60_000, 30 * DAY})
   void aJumpOfAllClocksMakesNoLeapAfterTheHorizonHasStoodStill(long retentionMillis) {

@@ -32,11 +32,19 @@ public record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft dra
 
   /**
    * Runs an operator's command, which trusts the clocks, or else the first time that they are set
-   * to.
+   * to. A longer retention is not taken for that trust, and drops nothing.
    */
   void command(Dataset dataset, long retentionMillis, Clocks clocks) {
     boolean awaits = retentionMillis > 0 && ClusterClock.isUnset(clocks.agreedMillis());
-    set(dataset.awaitingClocks(awaits), retentionMillis, clocks);
+    Dataset noted = dataset.awaitingClocks(awaits);
+    if (0 < dataset.retentionMillis()
+        && dataset.retentionMillis() < retentionMillis
+        && !dataset.awaitsClocks()
+        && dataset.horizonMillis() < clocks.agreedHorizon(retentionMillis)) {
+      raise(noted, retentionMillis, dataset.horizonMillis());
+    } else {
+      set(noted, retentionMillis, clocks);
+    }
   }
 
   /** Sets a retention, and puts the horizon where it belongs at once. */
