@@ -250,15 +250,27 @@ final class StatusBuilder {
     if (share(NodeInfo::machine)) {
       warnings.add("Some replicas share a machine, so losing that machine is more than one fault.");
     }
-    if (map.nodes().stream().map(NodeInfo::zone).distinct().count() > 1 && share(NodeInfo::zone)) {
-      warnings.add(
-          "Some replicas share a zone, so losing that zone is more than one fault. They spread out"
-              + " once three zones have nodes that are up.");
+    if (map.nodes().stream().map(NodeInfo::zone).distinct().count() > 1) {
+      warnings.addAll(zones());
     }
     warnings.addAll(TokenLists.warnings(map, heartbeats));
     warnings.addAll(Retention.warnings(map, heartbeats));
     warnings.addAll(Clocks.warnings(map, heartbeats));
     warnings.addAll(new Erasing(context, heartbeats).warnings());
+    return warnings;
+  }
+
+  private List<String> zones() {
+    var warnings =
+        new ArrayList<>(
+            naming(
+                node -> map.node(node) instanceof NodeInfo info && info.zone().isEmpty(),
+                "These nodes name no zone, though others do: %s. They pass for a zone of their own, so losing the one that they are in may be more than one fault. Restart them with --zone."));
+    if (share(NodeInfo::zone)) {
+      warnings.add(
+          "Some replicas share a zone, so losing that zone is more than one fault. They spread out"
+              + " once three zones have nodes that are up.");
+    }
     return warnings;
   }
 

@@ -33,6 +33,20 @@ final class FiveVotersTest {
   }
 
   @Test
+  void aNodeThatAloneNamesNoZoneIsNamed() {
+    List<String> zones = List.of("a", "b", "c", "", "a");
+    scene =
+        new Scene(
+            Rig.start(
+                new World(1),
+                Scene.oneTile(),
+                5,
+                5,
+                machine -> zones.get(Integer.parseInt(machine.substring(1)))));
+    assertTrue(scene.rig.health().warns("name no zone, though others do: n3."));
+  }
+
+  @Test
   void anyTwoOfFiveMayBeLostUnderAFeed() {
     for (int one = 0; one < 5; one++) {
       for (int other = 0; other < one; other++) {

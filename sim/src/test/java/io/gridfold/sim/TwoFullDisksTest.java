@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
+import io.gridfold.intake.IntakeMessage.FetchedChunks;
+import io.gridfold.intake.IntakeMessage.StoreChunk;
 import io.gridfold.ledger.cut.LedgerView;
 import io.gridfold.ledger.map.StreamInfo;
 import io.gridfold.ledger.map.Tile;
@@ -299,6 +301,30 @@ class TwoFullDisksTest {
     scene.rig.cluster().release(down);
     assertTrue(scene.world.runUntil(down::isReady, 30 * SECONDS), "only one zone has the rows");
     gateway.host().disk().makeRoom();
+    scene.finish();
+  }
+
+  /** It is down to its reserve, in which its log goes on. */
+  @Test
+  void aZonesOnlyMemberKeepsItsVoteThoughItsDiskIsNearlyFull() {
+    Settings settings = SETTINGS.with("reserveBytes", 1L << 20);
+    scene = new Scene(Rig.start(new World(1), settings, 4, 4, machine -> zoneOf("abcc", machine)));
+    Member full =
+        scene.nodes().subList(0, 2).stream()
+            .filter(node -> !node.equals(leader()))
+            .findFirst()
+            .orElseThrow();
+    scene.swallow((to, message) ->
+        to.equals(full.host())
+            && (message instanceof StoreChunk || message instanceof FetchedChunks));
+    scene.feed(leader(), SECONDS);
+    full.host().disk().fill(900 << 10);
+    scene.swallow((_, _) -> false);
+    for (int second = 0; second < 10; second++) {
+      scene.feed(leader(), SECONDS);
+      assertTrue(scene.rig.health().inLedger("member").contains(full));
+    }
+    full.host().disk().makeRoom();
     scene.finish();
   }
 

@@ -97,12 +97,17 @@ final class VoterChoice {
   private NodeInfo asVoter(NodeId id) {
     NodeInfo node = placement.info(id);
     return group.voters().size() >= FEW
-            && (isLongGone.test(id)
-                || (heartbeats.isFull(id) && heartbeats.lacksItsShare(id))
-                || heartbeats.keepsCrashing(id))
+            && (isLongGone.test(id) || isTooFull(node) || heartbeats.keepsCrashing(id))
             && !id.equals(context.self())
         ? node.with(node.incarnation(), NodeInfo.Health.GIVEN_UP, node.drain())
         : node;
+  }
+
+  /** A disk that is only down to its reserve still takes the log, so its zone keeps that vote. */
+  private boolean isTooFull(NodeInfo voter) {
+    return !hasRoom(voter)
+        && heartbeats.lacksItsShare(voter.id())
+        && (isExhausted(voter) || !context.map().spansThreeZones(_ -> true));
   }
 
   /**
