@@ -19,6 +19,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.cut.Losses;
 import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.map.Dataset;
 import io.gridfold.ledger.map.FeatureLevel;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.StreamInfo;
@@ -210,6 +211,7 @@ final class StatusBuilder {
               + ".");
     }
     warnings.addAll(Drains.warnings(map));
+    map.datasets().stream().flatMap(Dataset::warnings).limit(10).forEach(warnings::add);
     if (copies < Placement.COPIES) {
       warnings.add(
           "The cluster keeps "

@@ -3,6 +3,7 @@ package io.gridfold.sim;
 import static io.gridfold.env.Tuning.SECONDS;
 import static io.gridfold.sim.client.Client.naming;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
@@ -52,6 +53,14 @@ class RestoreStepsTest {
       assertTrue(export(node, 149).exceptionNow().getMessage().contains("the restore of speed"));
       export(node, 150).join();
     }
+  }
+
+  @Test
+  void theStatusWarnsUntilItIsFinished() {
+    Service node = nodes().getLast();
+    assertTrue(await(node.status()).join().warnings().toString().contains("The restore of speed"));
+    await(node.restore("speed", RestoreStep.finishing(id, "a", Periods.ALL), 0)).join();
+    assertFalse(await(node.status()).join().warnings().toString().contains("restore"));
   }
 
   @Test
