@@ -10,7 +10,6 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Refusals;
-import io.gridfold.ledger.cut.Chain;
 import io.gridfold.ledger.map.Dataset;
 import io.gridfold.ledger.map.RestoreNote;
 import io.gridfold.reading.Box;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -247,8 +245,7 @@ public final class ExportGateway {
             opening.holders.cut,
             opening.listing.byName(),
             opening.listing.ids(),
-            context.view().chain().reigns().stream()
-                .collect(Collectors.toMap(Chain.Reign::firstCut, Chain.Reign::writer)),
+            context.view().writers(),
             order.scan.mayRepeat()
                 ? context.map().origins().stream().map(RestoreNote::text).toList()
                 : List.of(),
