@@ -164,6 +164,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     saved.requireWhole();
     plan.requireNoneIn(listing.retentions().keySet());
+    RestoredErasures.requireRoom(
+        client, saved, plan.toCreate(listing.retentions().keySet()).keySet());
     plan.requireSomeKept();
     var reach = new RestoreReach(saved, plan, choice);
     return plan.datasets().stream().filter(one -> !reach.awaited(one, listing).isEmpty()).toList();
@@ -181,6 +183,7 @@ public final class RestoreCommand implements Callable<Integer> {
         checked.requireSame(plan.merged(), before);
         requireTagsFit(plan, client);
         var missing = plan.toCreate(checked.retentions().keySet());
+        RestoredErasures.requireRoom(client, saved, missing.keySet());
         persist(() -> client.request("POST", plan.notice, null));
         var marks = new RestoreMarks(client, saved, plan, choice);
         marks.beginMerges(checked);

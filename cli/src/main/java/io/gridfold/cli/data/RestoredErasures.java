@@ -5,13 +5,19 @@ import io.gridfold.client.ErasureState;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
+import io.gridfold.reading.ErasureRule;
 import java.net.HttpURLConnection;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Gives the datasets that a restore creates the erasures that still stand in their backup. In any
@@ -26,11 +32,61 @@ record RestoredErasures(
   private static final int MOST_NAMES = 3;
   private static final int MOST_TRIES = 100;
 
+  /** Fails before anything is created, unless the cluster, if any, can hold what these get. */
+  static void requireRoom(@Nullable Gridfold client, SavedReadings saved, Set<String> datasets) {
+    var all = new ArrayList<Erasure>();
+    for (String dataset : datasets) {
+      List<Erasure> own = saved.erasuresOf(dataset);
+      Set<Erasure> beyond = beyondLimit(own);
+      distinct(own).filter(one -> !beyond.contains(one)).forEach(all::add);
+    }
+    long count = all.size();
+    long sensors = all.stream().mapToLong(one -> one.rule().sensorCount()).sum();
+    if (client != null && count > 0) {
+      for (String dataset : RestoreCommand.list(client).ids().keySet()) {
+        String path = Query.of(dataset).datasetPath() + "/erasures";
+        for (JsonNode one :
+            RestoreCommand.persist(() -> client.request("GET", path, null)).path("erasures")) {
+          count++;
+          sensors += one.path("sensor_count").asLong();
+        }
+      }
+    }
+    if (count > Erasure.MOST_IN_A_CLUSTER || sensors > Erasure.MOST_SENSORS_IN_A_CLUSTER) {
+      throw new IllegalStateException(
+          ("the cluster would have %s with %s, which is past its limits. To do without the"
+                  + " backup's, create the datasets first, and give --merge")
+              .formatted(Progress.count(count, "erasure"), Progress.count(sensors, "sensor")));
+    }
+  }
+
+  /** A dataset that was deleted and restored has each rule again. */
+  private static Stream<Erasure> distinct(List<Erasure> erasures) {
+    var rules = new HashSet<ErasureRule>();
+    return erasures.stream().filter(one -> rules.add(one.rule()));
+  }
+
+  /** The oldest come first, so a series' own always fit. */
+  private static Set<Erasure> beyondLimit(List<Erasure> erasures) {
+    return distinct(erasures)
+        .filter(one -> one.rule().sensorCount() == 0)
+        .skip(Erasure.MOST_OF_ALL_SENSORS)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
   /** Comes before any of the dataset's readings. */
   void declare(String dataset) {
-    Map<String, Erasure> lacking = lacking(dataset, saved.erasuresOf(dataset));
+    List<Erasure> all = saved.erasuresOf(dataset);
+    Map<String, Erasure> lacking = lacking(dataset, all);
     if (created.contains(dataset)) {
+      Set<Erasure> beyond = beyondLimit(all);
+      lacking.values().removeAll(beyond);
       lacking.forEach((id, erasure) -> add(dataset, id, erasure));
+      if (!beyond.isEmpty()) {
+        Progress.say(
+            "%s has no room for these erasures of its later namesakes: %s. Their readings are left out."
+                .formatted(dataset, names(List.copyOf(beyond))));
+      }
     } else if (!lacking.isEmpty()) {
       Progress.say(
           ("%s lacks %s of the backup, such as %s. Their readings are left out, but only a dataset"
@@ -65,7 +121,7 @@ record RestoredErasures(
   private Map<String, Erasure> lacking(String dataset, List<Erasure> erasures) {
     var names = new HashSet<String>();
     var byId = new LinkedHashMap<String, Erasure>();
-    for (Erasure one : erasures) {
+    for (Erasure one : distinct(erasures).toList()) {
       String name = one.name();
       byId.put(
           names.add(name)

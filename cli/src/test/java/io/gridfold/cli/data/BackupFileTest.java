@@ -7,9 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
+import io.gridfold.api.Erasure;
 import io.gridfold.api.Service;
 import io.gridfold.input.export.BackupReader;
 import io.gridfold.input.export.BackupWriter;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.ErasureRule;
 import io.gridfold.reading.Tags;
 import io.gridfold.reading.Unrestored;
 import java.io.ByteArrayOutputStream;
@@ -18,6 +21,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +105,20 @@ class BackupFileTest {
     backUp(stream(20, 0));
     String said = assertThrows(IOException.class, () -> saved.load(null, null, null)).getMessage();
     assertTrue(said.contains("was replaced"), said);
+  }
+
+  @Test
+  void erasuresThatNoClusterCanHoldFailTheCheck() throws IOException {
+    var erasures = new ArrayList<Erasure>();
+    for (int at = 1; at <= Erasure.MOST_IN_A_CLUSTER + 1; at++) {
+      var rule = ErasureRule.of(List.of(Box.ALL.during(0, at)), 0, 0, List.of("car"));
+      erasures.add(new Erasure("e" + at, rule, at, 0, 0, 0));
+    }
+    var catalog = new Service.Catalog(10, List.of(new Service.DatasetInfo("x", 0, 0)));
+    Files.write(file, stream(catalog.with(Map.of("x", erasures))));
+    var check = CommandLine.populateCommand(new RestoreCommand(), file.toString(), "--dry-run");
+    String said = assertThrows(IllegalStateException.class, check::call).getMessage();
+    assertTrue(said.contains("10,001 erasures"), said);
   }
 
   /** As that of 'recover', the catalog has neither ids nor writers. */

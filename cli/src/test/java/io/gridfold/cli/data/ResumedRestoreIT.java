@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,6 +114,34 @@ class ResumedRestoreIT {
     assertEquals(503, cluster.get(0, "/v1/datasets/speed/aggregate").statusCode());
     run("restore", saved, "--merge").succeeded();
     breakOff("/readings", 0, saved);
+    assertEquals(2, cluster.totals(0, "speed").get("count").asInt());
+  }
+
+  private void eraseDays(int first, int last) {
+    for (int day = first; day <= last; day++) {
+      client.request("GET", "/v1/datasets", null);
+      client.request(
+          "PUT",
+          "/v1/datasets/speed/erasures/day" + day,
+          "{\"from\": \"2019-01-%1$dT00:00:00Z\", \"to\": \"2019-01-%1$dT06:00:00Z\"}"
+              .formatted(day));
+    }
+  }
+
+  @Test
+  void theErasuresOfALaterNamesakeCountOnceAndNeverCrowdOutItsOwn() throws Exception {
+    cluster.write(0, "speed", Samples.HEADER + ROWS);
+    eraseDays(10, 18);
+    backUp(false);
+    run("delete", "speed", "--yes").succeeded();
+    client.request("PUT", "/v1/datasets/speed", null);
+    eraseDays(12, 26);
+    backUp(false);
+    run("delete", "speed", "--yes").succeeded();
+    var restore = run("restore", repository, "--backup=1");
+    restore.succeeded();
+    assertTrue(restore.err().contains("later namesakes: day26."), restore.err());
+    assertEquals(IntStream.rangeClosed(10, 25).mapToObj(day -> "day" + day).toList(), erasures());
     assertEquals(2, cluster.totals(0, "speed").get("count").asInt());
   }
 
