@@ -1,5 +1,6 @@
 package io.gridfold.cli.repository;
 
+import io.gridfold.cli.text.TextFile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -89,7 +90,7 @@ public final class StoreOptions {
     try {
       return ProfileFile.builder()
           .type(ProfileFile.Type.CREDENTIALS)
-          .content(Files.readString(file).replace("\ufeff", ""))
+          .content(TextFile.read(file))
           .build()
           .profile("default")
           .map(Profile::properties)
