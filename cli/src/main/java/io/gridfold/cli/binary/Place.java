@@ -86,7 +86,7 @@ final class Place {
               toRows != null && toRows.endsWith(name) ? row(options) : null,
               false);
       inner = inner.isRead ? inner : unread();
-      if (known.size() < MOST_KNOWN || inner.isRead) {
+      if (known.size() < MOST_KNOWN) {
         known.put(name, inner);
       }
     }
