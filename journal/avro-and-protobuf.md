@@ -2,6 +2,8 @@
 
 **Problem.** A trial of 0.5.1 as a fleet's operator found that real topics hold Avro or Protobuf, and that public transit feeds are Protobuf files. Each needed a converter of the user's own before the ingest.
 
+Later changes are in [typed fields](typed-fields.md) and [what the ingest may commit](what-holds-an-offset.md).
+
 ## How a record becomes readings
 
 | option | verdict |

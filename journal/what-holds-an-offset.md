@@ -46,4 +46,15 @@ A schema that lacks the position too may be another kind of event, or may have r
 | **Wait once, and put a digest of the names into the offsets** | Yes. Other members learn of it from there too |
 
 A schema that has the field counts as a match. Under `zero` the waiting records are held in memory, up to an eighth of the heap; under `skip` they are stored, and only the commit waits.
-JSON whose producer renames the value after it has worked still looks like missing values. Only the counts show that, and the next run if it finds no value at all.
+
+## Values that cease
+
+A producer of JSON may rename or wrap its values after they have worked. With no schema, that is the same as a feed whose value is rare.
+
+| option | verdict |
+| --- | --- |
+| Hold the commits from 100 records with no value on | No. A value in every 2,000th record would hardly ever be committed |
+| **Hold them while the lull is over ten times the longest that this run has had** | Yes. A feed that always had values is held from the first such record, and a rare value only until its second. Holding loses nothing |
+| The same for each dataset of a list | No. A backlog is read partition by partition, and one may have only cars that report no charge. Such a run would fail though all is well |
+
+So one value of several that is renamed in JSON still shows only in the counts. Under `zero` a renamed one gives zeros until the names in the options change: holding those would hold up a jam.

@@ -1,10 +1,10 @@
 package io.gridfold.cli.binary;
 
+import io.gridfold.cli.text.TextFile;
 import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.text.BadInputException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +40,7 @@ public final class BinaryFormat {
   static BinaryFormat avro(Path schemaFile) throws IOException {
     Shape.OfAvro shape;
     try {
-      shape = new Shape.OfAvro(AvroDecoder.parse(List.of(Files.readString(schemaFile))));
+      shape = new Shape.OfAvro(AvroDecoder.parse(List.of(TextFile.read(schemaFile))));
     } catch (BadInputException e) {
       throw new IOException(schemaFile + ": " + e.reason(), e);
     }

@@ -2,6 +2,7 @@ package io.gridfold.cli.binary;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.gridfold.cli.text.TextFile;
 import io.gridfold.client.Trust;
 import java.io.IOException;
 import java.net.URI;
@@ -9,7 +10,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -64,7 +64,7 @@ final class RegistryCalls {
   }
 
   private static String authorization(Path file) throws IOException {
-    String pair = Files.readString(file).replaceFirst("^\ufeff", "").strip();
+    String pair = TextFile.read(file).strip();
     if (!pair.contains(":") || pair.lines().count() > 1) {
       throw new IOException(file + " must hold one line, user:password");
     }

@@ -104,7 +104,7 @@ record Group(String name, String dataset, String cluster) {
           throw deleted();
         }
       }
-      if (parse(offset).group("moment") instanceof String moment) {
+      if (!namesNoDataset(offset) && parse(offset).group("moment") instanceof String moment) {
         moments.add(moment);
       }
       if (parse(offset).group("values") instanceof String proof) {

@@ -1,10 +1,9 @@
 package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.Progress;
+import io.gridfold.cli.text.TextFile;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import java.util.TreeSet;
@@ -21,8 +20,7 @@ final class KafkaProperties {
 
   static Properties read(Path file) throws IOException {
     var properties = new Properties();
-    String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-    properties.load(new StringReader(text.replace("\uFEFF", "")));
+    properties.load(new StringReader(TextFile.read(file)));
     var keys = new TreeSet<>(properties.stringPropertyNames());
     if (!keys.contains(PROTOCOL) && keys.stream().anyMatch(key -> key.matches("(ssl|sasl)\\..*"))) {
       throw new IOException(

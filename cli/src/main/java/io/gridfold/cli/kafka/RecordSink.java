@@ -201,7 +201,11 @@ final class RecordSink {
       }
     }
     if (badRows == 0 && goodRows == 0 && parsed.goodRows() > 0) {
-      badRatio.valueless();
+      badRatio.valueless(store.form().mayLack().size() == parsed.shares().size());
+      if (badRatio.hasJustLostValues()) {
+        Progress.say(
+            "warning: the latest records have no value, so none is committed until one has");
+      }
     }
     // An event of another kind has no bad row, but is kept too.
     if (parsed.errors().isEmpty() && refusals.isEmpty()) {

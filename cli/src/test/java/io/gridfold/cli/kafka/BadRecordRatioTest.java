@@ -37,10 +37,24 @@ class BadRecordRatioTest {
       } else if (record % 100 == 99) {
         ratio.bad("junk");
       } else {
-        ratio.valueless();
+        ratio.valueless(false);
       }
       assertEquals(record < 2000, ratio.isNearlyAll(false), "at " + record);
     }
+  }
+
+  @Test
+  void aFeedWhoseValuesCeaseIsHeldUpUntilOneComes() {
+    add(100, 0);
+    ratio.valueless(false);
+    assertTrue(ratio.mayBeTurning());
+    IntStream.range(1, 20_000).forEach(_ -> ratio.valueless(false));
+    assertTrue(ratio.isNearlyAll(true));
+    assertFalse(ratio.isSettled(true));
+    assertTrue(ratio.failure().getMessage().contains("the last 20,000 records"));
+    add(1, 0);
+    IntStream.range(0, 100_000).forEach(_ -> ratio.valueless(false));
+    assertFalse(ratio.isNearlyAll(true) || ratio.mayBeTurning());
   }
 
   private void add(int good, int bad) {

@@ -18,6 +18,7 @@ import io.gridfold.cli.fixture.Gridfold;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -109,6 +110,33 @@ class KafkaSoundRecordsIT extends KafkaFixture {
     toEnd(live, "mixed").succeeded();
     assertEquals(6, count("mixed"));
     assertEquals(2, Files.readAllLines(deadLetters("mixed")).size());
+  }
+
+  @Test
+  void aStrayLineDoesNotHoldUpAFeedOfJson() throws Exception {
+    createTopic("plain");
+    send("plain", 0, 5);
+    toEnd(live, "plain").succeeded();
+    send("plain", List.of(lines("wind:x")));
+    send("plain", 5, 10);
+    toEnd(live, "plain").succeeded();
+    Samples.assertHolds(10, live, 0, "plain");
+    assertEquals(1, Files.readAllLines(deadLetters("plain")).size());
+  }
+
+  @Test
+  void aFeedThatBeginsToHideItsValuesIsNotCommitted() throws Exception {
+    createTopic("wrapped");
+    send("wrapped", 0, 10);
+    Process ingest = follow("wrapped", "--missing=skip");
+    Gridfold.await("the commit", () -> committed(group("wrapped")) == 10);
+    send(
+        "wrapped",
+        Collections.nCopies(200, ("{\"payload\":" + Samples.json(10) + "}").getBytes(UTF_8)));
+    Gridfold.await("its count", () -> log("wrapped").contains("from 210 records"));
+    ingest.destroy();
+    assertEquals(1, ingest.waitFor());
+    assertEquals(10, committed(group("wrapped")));
   }
 
   @Test
