@@ -12,6 +12,7 @@ import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.api.Service;
 import io.gridfold.env.Disk;
+import io.gridfold.env.NodeId;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.merge.MergeMessage;
@@ -36,7 +37,6 @@ import io.gridfold.sim.world.World;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -291,9 +291,15 @@ final class ErasuresTest {
         erasures().stream().map(one -> one.name() + " " + one.state()).toList());
   }
 
-  /** No write keeps the buffer from being trimmed. */
+  /** No write keeps the buffer from being trimmed, and the node keeps its vote. */
   private Member stopOneOfThreeAtRest(long giveUpNanos) {
-    start(1, Scene.oneTile().with("giveUpNanos", giveUpNanos).with("reserveBytes", 1L << 21), 3);
+    start(
+        1,
+        Scene.oneTile()
+            .with("giveUpNanos", giveUpNanos)
+            .with("dropVoterNanos", 600 * SECONDS)
+            .with("reserveBytes", 1L << 21),
+        3);
     scene.awaitTrim();
     Member away = rig.health().inLedger("member").getFirst();
     rig.cluster().holdDown(away);
@@ -325,6 +331,32 @@ final class ErasuresTest {
     away.host().disk().makeRoom();
     assertTrue(scene.world.runUntil(away::isReady, 30 * SECONDS));
     feed.searchFiles(away);
+  }
+
+  @Test
+  void erasuresInARowLeaveTimeForWrites() {
+    start(1, Scene.oneTile(), 3);
+    scene.nodes().forEach(node -> node.host().setSyncNanos(5 * MILLIS));
+    Service admin = rig.health().inLedger("leader").getFirst().service().orElseThrow();
+    Service gateway = rig.health().inLedger("member").getFirst().service().orElseThrow();
+    CompletableFuture<?> erasure = CompletableFuture.completedFuture(0);
+    int made = 0;
+    for (int row = 0; row < 10; row++) {
+      var rows = new RowsBuilder(1);
+      rows.add("car", scene.world.nowMillis(), row, row, 1);
+      CompletableFuture<?> write = gateway.write("d", rows.build());
+      for (long end = scene.world.nowNanos() + SECONDS; !write.isDone(); ) {
+        assertTrue(scene.world.nowNanos() < end, "the write still waits");
+        if (erasure.isDone()) {
+          var rule = ErasureRule.of(List.of(Box.ALL.during(0, 1)), 0, 0, List.of("s" + made));
+          erasure = Client.naming(admin).erase(DATASET, "e" + made++, rule);
+        }
+        CompletableFuture<?> running = erasure;
+        scene.world.runUntil(() -> running.isDone() || write.isDone(), 10 * MILLIS);
+      }
+      write.resultNow();
+    }
+    assertTrue(erasures().size() > 10);
   }
 
   @Test
@@ -426,8 +458,10 @@ final class ErasuresTest {
   private Set<Reading> recovered() {
     var folders = new TreeMap<String, Disk>();
     scene.nodes().forEach(node -> folders.put(node.name(), node.host().disk().durable()));
+    var owners = new TreeMap<String, NodeId>();
+    scene.nodes().forEach(node -> owners.put(node.name(), node.host().id()));
     var found = new HashSet<Reading>();
-    new Salvage(folders, Map.of()).read(page -> add(page, found), _ -> {});
+    new Salvage(folders, owners).read(page -> add(page, found), _ -> {});
     found.retainAll(first);
     return found;
   }

@@ -9,6 +9,7 @@ import io.gridfold.control.placement.Draft;
 import io.gridfold.control.placement.Placement;
 import io.gridfold.control.placement.Policy;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
@@ -33,14 +34,22 @@ import org.jspecify.annotations.Nullable;
  * draining nodes, and accepting a loss.
  */
 public final class CommandRunner implements Policy {
+  /**
+   * A batch counts only if it is cut before its stream is replaced. So commands that replace the
+   * streams may follow each other for so long, and then leave the writes twice as long.
+   */
+  private static final long BURST_NANOS = 200 * Tuning.MILLIS;
+
   private final Context context;
   private final LastHeartbeats heartbeats;
 
   private final Map<String, AdminCommand> commands = new LinkedHashMap<>();
+  private long burstAtNanos;
 
   public CommandRunner(Context context, LastHeartbeats heartbeats) {
     this.context = context;
     this.heartbeats = heartbeats;
+    burstAtNanos = context.nowNanos() - 3 * BURST_NANOS;
   }
 
   public void onCommand(AdminCommand command) {
@@ -76,6 +85,10 @@ public final class CommandRunner implements Policy {
         .removeIf(command ->
             clocks == null
                 && (command.kind() == AdminCommand.Kind.RETAIN || command.retentionMillis() > 0));
+    long bursts = (context.nowNanos() - burstAtNanos) / BURST_NANOS;
+    commands
+        .values()
+        .removeIf(command -> (bursts == 1 || bursts == 2) && mayReplaceStreams(command));
     if (commands.isEmpty()) {
       return;
     }
@@ -134,6 +147,16 @@ public final class CommandRunner implements Policy {
     }
     draft.commandCut = draft.cut;
     commands.clear();
+    if (bursts > 2 && !draft.streams.isEmpty()) {
+      burstAtNanos = context.nowNanos();
+    }
+  }
+
+  private static boolean mayReplaceStreams(AdminCommand command) {
+    return switch (command.kind()) {
+      case ERASE, LIFT, DECLARE, DECLARE_MEASUREMENTS -> true;
+      default -> false;
+    };
   }
 
   /**
