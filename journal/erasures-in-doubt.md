@@ -32,3 +32,16 @@ Clocks that had all lost the time stamped a pass with 1970, and it was forgotten
 The last needs no guess, and the check existed: `Shortfall` compares what was found with the ledger. It is given only the copies that were read without a loss. A ledger that may be behind, or that lacks a majority, proves nothing, so the files are then read.
 
 To know which files are older than a forgotten erasure, the map keeps the highest drop that each dataset has forgotten. The entry that forgets already carries it, and a snapshot has the same field. So no format changes, and a node of 0.6.0 passes over it. Such a node's snapshots lack it, and what it has forgotten stays unknown.
+
+## A repository that has missed one
+
+With right clocks too, backups that lie over 30 days apart can miss an erasure from its start to its end. The older objects then have its readings, and no rule can find them.
+
+So a backup's list of erasures names the last drop that each dataset has forgotten. If that is later than the repository's last backup, the next backup fails, names the dataset, and asks for a new prefix or folder. It errs only if the erasure was pending at that last backup.
+
+The drop travels as a lifted erasure that matches nothing. A frame of its own would be plainer, but the commands of 0.6.0 would take that for damage, and could not back up an upgraded cluster.
+
+## What is left
+
+- **`recover` with no ledger that knows an erasure** saves its readings. The rule is only in the ledger, and a folder from before it cannot show what came later. Such a run always exits with 1, and says that its ledger may be behind.
+- **A write that a node sends twice around an erasure's start** reports `erased` for rows that the first sending stored. A client's resend of any stored match gets the same reply, and the pass drops those rows too. So it was left.

@@ -1,5 +1,6 @@
 package io.gridfold.api;
 
+import io.gridfold.reading.Box;
 import io.gridfold.reading.ErasureFilter;
 import io.gridfold.reading.ErasureRule;
 import java.util.List;
@@ -21,6 +22,22 @@ public record Erasure(
 
   /** Of a dataset's unlifted ones, so many may name no sensors. Every row is held against each. */
   public static final int MOST_OF_ALL_SENSORS = 16;
+
+  /** No id can be this. */
+  private static final String FORGOTTEN = "(forgotten)";
+
+  /**
+   * Stands in a backup for all that a dataset has forgotten, of which the last had this drop. It is
+   * lifted and matches nothing, so a reader that does not know it takes no harm.
+   */
+  public static Erasure forgotten(long dropCut) {
+    var nothing = ErasureRule.of(List.of(Box.ALL.during(0, 1)), 1, 0, List.of());
+    return new Erasure(FORGOTTEN, nothing, 0, dropCut, dropCut, dropCut);
+  }
+
+  public boolean standsForForgotten() {
+    return name.equals(FORGOTTEN);
+  }
 
   public static Refusal unknown(String dataset, String name) {
     return new Refusal(Refusal.Reason.NOT_FOUND, dataset + " has no erasure named " + name);

@@ -1,5 +1,6 @@
 package io.gridfold.ledger.map;
 
+import io.gridfold.api.Erasure;
 import io.gridfold.env.NodeId;
 import java.util.Collection;
 import java.util.Collections;
@@ -232,6 +233,17 @@ public final class ClusterMap {
    */
   public long forgottenCut(int dataset) {
     return forgottenCuts.getOrDefault(dataset, 0L);
+  }
+
+  /** Tells a backup's list of erasures, by the datasets' names, of those that are forgotten. */
+  public Map<String, List<Erasure>> withForgotten(Map<String, List<Erasure>> listed) {
+    var all = new HashMap<>(listed);
+    forgottenCuts.forEach((id, cut) ->
+        all.merge(
+            Objects.requireNonNull(datasets.get(id)).name(),
+            List.of(Erasure.forgotten(cut)),
+            (known, forgotten) -> Stream.concat(forgotten.stream(), known.stream()).toList()));
+    return all;
   }
 
   public @Nullable Dataset dataset(int id) {
