@@ -15,6 +15,8 @@ The manual promises that no client can keep the others out. Small queries, conne
 | the memory | each token leaves a seventh of what it holds, as for bodies | A lone token loses an eighth of the room, and a larger query of the modest token never fits |
 | | **`FairShares`, which connections use: the token with most makes room** | Chosen. A lone token is refused as before. The limit of 4,096 reads became a least size, so it is fair too |
 
+**The first form evicted any read of the token with most.** An independent test showed that one modest client then ended another's largest legal grid in 62 tries of 62, where 0.6.0 answered 28 of 30. A token now keeps one read, and loses its newest first. That grid is answered in 31 of 32, and while it runs the other's 128 by 128 cells are refused, as on 0.6.0. `SharedGatewayTest.butNoTokenLosesItsOnlyQuery` has it.
+
 Only the chosen ones were built. `FairShares` and `FairWork` moved from `http` to `admission`, and take any `Sharer`.
 
 ## Figures

@@ -6,7 +6,7 @@
 
 **Cause.** Only a node that was up took the turn. And a node that had begun to stop still told its peers that it was sound.
 
-**Fix.** A silent node takes the turn too. A restart does not end that turn, since the node may have been amid a start when it was asked about. A stopping node says so in its heartbeats, which is an obstacle. A longer turn would have covered only today's wait of 6 s.
+**Fix.** A silent node takes the turn too. A restart does not end that turn, since the node may have been amid a start when it was asked about. A first form went by the map, which calls a process up for 3 s after its end, and an independent test got two yeses that way. So the node itself must have answered. A stopping node says so in its heartbeats, which is an obstacle. A longer turn would have covered only today's wait of 6 s.
 
 **Cost.** After a yes for a dead node, the next node waits 30 s, even if the first is back sooner.
 

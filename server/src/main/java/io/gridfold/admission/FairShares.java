@@ -97,6 +97,23 @@ public final class FairShares<T> {
     return largest == null ? 0 : largest.size;
   }
 
+  /**
+   * The newest holder of the sharer with most, of those that have more than this one and several
+   * holders. It is for sharers that are in one group each.
+   */
+  public @Nullable T spareBesides(Sharer client) {
+    long own = heldBy(client);
+    for (Group group : all.largestFirst) {
+      if (group.size <= own) {
+        break;
+      }
+      if (group.holders.size() > 1) {
+        return group.holders.getLast();
+      }
+    }
+    return null;
+  }
+
   /** Forgets the oldest holders of the clients with most until the rest fit, and gives them. */
   public List<T> trimTo(long limit) {
     var evicted = new ArrayList<T>();

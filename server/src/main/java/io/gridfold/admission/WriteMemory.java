@@ -42,6 +42,11 @@ public final class WriteMemory {
     return new Share(atWriters);
   }
 
+  /** What a request of this size counts for, over however many queues it is spread. */
+  public long counted(long bytes) {
+    return all.counted(bytes);
+  }
+
   /** One outsize request counts as a full share, so that the later queues can still take it. */
   private MemoryQueue newSum() {
     return new MemoryQueue(limitBytes, limitBytes / 2);

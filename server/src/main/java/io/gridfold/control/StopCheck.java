@@ -49,6 +49,9 @@ final class StopCheck {
 
   private int awaited;
 
+  /** The leaver's process that has answered. One that has not may be over already. */
+  private long leaversStart = StopTurns.ANY_START;
+
   /** {@code done} gets a sentence for each obstacle. */
   StopCheck(Context context, NodeId leaver, CompletableFuture<List<String>> done) {
     this.context = context;
@@ -77,6 +80,10 @@ final class StopCheck {
     }
     var asked = others().stream().filter(NodeInfo::isUp).toList();
     awaited = asked.size();
+    if (context.map().isUp(leaver)) {
+      new HeartbeatPoll(context)
+          .ask(leaver, beat -> leaversStart = beat == null ? leaversStart : beat.incarnation());
+    }
     asked.forEach(node -> new HeartbeatPoll(context).ask(node.id(), this::onAnswer));
     probe(asked.stream().map(NodeInfo::id).toList());
   }
@@ -108,7 +115,7 @@ final class StopCheck {
           Stream.concat(Stream.of(leader), context.map().header().voters().current().stream());
       askTurn(
           voters.distinct().filter(context.map()::isUp).toList(),
-          info.isUp() ? info.incarnation() : StopTurns.ANY_START);
+          leaversStart == info.incarnation() ? leaversStart : StopTurns.ANY_START);
     } else {
       done.complete(obstacles);
     }

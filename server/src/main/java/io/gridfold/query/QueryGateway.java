@@ -189,21 +189,23 @@ public final class QueryGateway {
   }
 
   /**
-   * Sets what a read holds, and says whether it may go on. The token with most makes room. One
-   * outsize read may pass the limit, while it keeps out its like.
+   * Sets what a read holds, and says whether it may go on. Tokens that hold more make room, but
+   * keep one read each. One outsize read may pass the limit, while it keeps out its like.
    */
   private boolean charge(Admitted read, long bytes) {
+    Asker asker = read.question.asker();
     long counted = Math.clamp(bytes, roomBytes / MAX_READS, roomBytes / 4 * 3);
     if (counted != read.chargedBytes) {
       read.chargedBytes = counted;
-      for (Admitted out :
-          memory.admit(read, read.question.asker(), counted, roomBytes, _ -> true)) {
-        onFull(out, out.large);
-        refuse(
-            out,
-            Refusals.unlessCutOff(
-                context, Reason.OVERLOADED, "this node has too many queries in hand"));
-      }
+      memory.put(read, asker, counted);
+    }
+    while (memory.total() > roomBytes) {
+      Admitted out = memory.spareBesides(asker) instanceof Admitted spare ? spare : read;
+      onFull(out, out.large);
+      refuse(
+          out,
+          Refusals.unlessCutOff(
+              context, Reason.OVERLOADED, "this node has too many queries in hand"));
     }
     return reads.contains(read);
   }

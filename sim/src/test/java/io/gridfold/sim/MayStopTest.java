@@ -292,6 +292,19 @@ class MayStopTest {
   }
 
   @Test
+  void soDoesOneForANodeThatHasJustEnded() {
+    scene = new Scene(1, Scene.oneTile(), 3);
+    Member one = scene.rig.health().inLedger("member").getFirst();
+    Member other = scene.rig.health().inLedger("member").getLast();
+    awaitLeave(other, one);
+    one.host().pause();
+    assertEquals(List.of(), ask(other, one.name()).resultNow());
+    one.host().crash();
+    scene.world.runFor(12 * SECONDS);
+    assertSays("the turn of node " + one.name(), other, other);
+  }
+
+  @Test
   void itOutlivesTheRestartsOfBothOtherNodes() {
     scene = new Scene(1, Scene.oneTile(), 3);
     Member leader = scene.rig.health().inLedger("leader").getFirst();

@@ -57,8 +57,7 @@ class SharedGatewayTest {
 
   @Test
   void aTokenThatFillsTheMemoryMakesRoomForAnother() {
-    int[] edges = IntStream.rangeClosed(0, 64).toArray();
-    var grid = List.of(new Buckets(edges, edges, new long[] {0, 2 * World.EPOCH_MILLIS}));
+    List<Buckets> grid = grid(64);
     var flood = new ArrayList<CompletableFuture<Service.Answer>>();
     for (int i = 0; i < 200; i++) {
       flood.add(one.aggregate("speed", grid, "berlin", 0));
@@ -66,6 +65,19 @@ class SharedGatewayTest {
     var modest = one.aggregate("speed", grid, "paris", 0);
     assertEquals(1, await(modest).join().totals().size());
     assertTrue(flood.stream().anyMatch(CompletableFuture::isCompletedExceptionally));
+  }
+
+  @Test
+  void butNoTokenLosesItsOnlyQuery() {
+    var large = one.aggregate("speed", grid(256), "paris", 0);
+    var smaller = one.aggregate("speed", grid(200), "berlin", 0);
+    assertEquals(1, await(large).join().totals().size());
+    assertTrue(smaller.isCompletedExceptionally());
+  }
+
+  private static List<Buckets> grid(int side) {
+    int[] edges = IntStream.rangeClosed(0, side).toArray();
+    return List.of(new Buckets(edges, edges, new long[] {0, 2 * World.EPOCH_MILLIS}));
   }
 
   private <T> CompletableFuture<T> await(CompletableFuture<T> done) {
