@@ -250,7 +250,7 @@ public final class ExportGateway {
                 ? context.map().origins().stream().map(RestoreNote::text).toList()
                 : List.of(),
             opening.listing.births(),
-            opening.listing.erasures());
+            context.map().withForgotten(opening.listing.erasures()));
     var export =
         new TileExport(
             context,
