@@ -173,6 +173,25 @@ final class KnownOutagesTest {
     scene.finish();
   }
 
+  @Test
+  void writesThatAPowerCutTearsDoNotMakeTrustedDisksWait() {
+    scene.nodes().forEach(node -> node.assure(new Assurances(List.of(), true, false)));
+    scene.nodes().forEach(node -> node.host().crash());
+    for (int calls = 1; calls <= 12; calls++) {
+      health.await();
+      long starts = other.host().starts();
+      other.host().crashAtDiskCall(calls, true);
+      while (other.host().isUp() && other.host().starts() == starts) {
+        scene.rig.client().write(leader, scene.dataset.newBatch(scene.newReadings(1)), _ -> {});
+        scene.world.runFor(MILLIS);
+      }
+      trustDisksAndLoseTheThird();
+      assertTrue(scene.world.runUntil(other::isReady, 60 * SECONDS), "at call " + calls);
+      scene.rig.cluster().release(third);
+    }
+    scene.finish();
+  }
+
   private void trustDisksAndLoseTheThird() {
     scene.rig.cluster().holdDown(third);
     for (Member node : scene.nodes()) {
