@@ -69,8 +69,8 @@ class SharedGatewayTest {
 
   @Test
   void butNoTokenLosesItsOnlyQuery() {
-    var large = one.aggregate("speed", grid(256), "paris", 0);
-    var smaller = one.aggregate("speed", grid(200), "berlin", 0);
+    var large = one.aggregate("speed", grid(300), "paris", 0);
+    var smaller = one.aggregate("speed", grid(256), "berlin", 0);
     assertEquals(1, await(large).join().totals().size());
     assertTrue(smaller.isCompletedExceptionally());
   }
