@@ -23,7 +23,7 @@ step() {
     ("$@") >"$logs/$name.log" 2>&1 </dev/null &
     if wait $!; then
       echo "$name passed in $((SECONDS - began)) s"
-      grep -E '^\[[A-Z]+\] Tests run:.*Skipped: [0-9]+$' "$logs/$name.log" || true
+      grep -E '^\[[A-Z]+\] Tests run:.*Skipped: [0-9]+$|: SKIPPED: |^[0-9]+ of [0-9]+ (scripts|planted)' "$logs/$name.log" || true
     else
       echo "$name FAILED after $((SECONDS - began)) s. This ends $logs/$name.log:"
       tail -n 80 "$logs/$name.log"

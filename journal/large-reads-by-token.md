@@ -30,4 +30,6 @@ One node of 1g on three busy cores, with 60 clients of one token and one of anot
 
 ## What is left
 
-Exports share the pool, and their messages name no token. `RegionRoom` and `TallyMemory` know none either. A token can hold only as much of those two as its admitted reads take, which was not tried.
+`RegionRoom` was first left alone, on the guess that a token's line would bound it. An independent test had 48 to 71% of a modest token's polygons refused beside another's of 100,000 corners, on four nodes. A token's reads now leave a quarter to others' first ones, which costs a lone token that quarter (`RegionRoomTest`).
+
+Exports share the pool, and their messages name no token. `TallyMemory` knows none either. That test got no tally or export refused beside floods.

@@ -216,7 +216,7 @@ public final class Aggregator {
         turnAway();
         return;
       }
-      if (regionBytes > 0 && !regions.take(regionBytes)) {
+      if (regionBytes > 0 && !regions.take(this, read.asker(), regionBytes)) {
         kind.release(false);
         turnAway();
         return;
@@ -292,7 +292,7 @@ public final class Aggregator {
 
     private void letGo() {
       if (holders.decrementAndGet() == 0 && regionBytes > 0) {
-        regions.giveBack(regionBytes);
+        regions.giveBack(this);
       }
     }
 

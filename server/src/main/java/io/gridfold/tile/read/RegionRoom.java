@@ -1,5 +1,7 @@
 package io.gridfold.tile.read;
 
+import io.gridfold.admission.Asker;
+import io.gridfold.admission.FairShares;
 import io.gridfold.env.HeapShare;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
@@ -16,7 +18,7 @@ final class RegionRoom {
   /** One read by itself may pass the share, by as much as a gateway of this size lets through. */
   private final long mostBytes;
 
-  private long usedBytes;
+  private final FairShares<Object> reads = new FairShares<>();
 
   RegionRoom(long memoryBytes) {
     sharedBytes = HeapShare.WAITING_SEARCHES.of(memoryBytes);
@@ -33,14 +35,23 @@ final class RegionRoom {
     return bytes;
   }
 
-  /** Says whether there was room. */
-  synchronized boolean take(long bytes) {
-    boolean fits = usedBytes + bytes <= (usedBytes == 0 ? mostBytes : sharedBytes);
-    usedBytes += fits ? bytes : 0;
+  /**
+   * Says whether there was room. A token's reads leave a quarter to others' first ones, and an
+   * outsize read counts for the rest.
+   */
+  synchronized boolean take(Object read, Asker asker, long bytes) {
+    long mostCounted = sharedBytes / 4 * 3;
+    long counted = Math.min(bytes, mostCounted);
+    boolean fits =
+        bytes <= mostBytes
+            && reads.total() + counted <= (reads.heldBy(asker) == 0 ? sharedBytes : mostCounted);
+    if (fits) {
+      reads.put(read, asker, counted);
+    }
     return fits;
   }
 
-  synchronized void giveBack(long bytes) {
-    usedBytes -= bytes;
+  synchronized void giveBack(Object read) {
+    reads.remove(read);
   }
 }
