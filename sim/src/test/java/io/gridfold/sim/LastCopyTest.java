@@ -418,7 +418,9 @@ final class LastCopyTest {
   }
 
   private void startThree(Settings settings) {
-    scene = new Scene(1, settings.with("giveUpNanos", 15 * SECONDS), 3);
+    // A further stream would be on the nodes that join, and a write on that is not lost.
+    Settings threeStreams = settings.with("prefixRowsPerSecond", 1 << 20);
+    scene = new Scene(1, threeStreams.with("giveUpNanos", 15 * SECONDS), 3);
     first = scene.nodes().get(0);
     second = scene.nodes().get(1);
     third = scene.nodes().get(2);
