@@ -23,6 +23,7 @@ public record SavedErasure(String dataset, int datasetId, String text, boolean r
             one.cut(), new SavedErasure(dataset.name(), state.idOf(dataset), one.text(), false));
       }
     }
+    current.values().removeIf(one -> Erasure.parse(one.text).standsForForgotten());
     for (SavedErasure saved : last.erasures()) {
       Erasure before = Erasure.parse(saved.text);
       if (current.remove(before.cut()) instanceof SavedErasure now) {

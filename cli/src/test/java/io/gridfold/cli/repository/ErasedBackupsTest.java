@@ -228,6 +228,18 @@ class ErasedBackupsTest extends BackupRig {
   }
 
   @Test
+  void aRepositoryThatHasMissedAnErasureTakesNoMoreBackups() throws IOException {
+    cluster.write(NAME, 1);
+    cluster.forgetAnErasure(NAME);
+    backUp(0);
+    backUp(0);
+    assertEquals(List.of(), newest().erasures());
+    cluster.forgetAnErasure(NAME);
+    String said = assertThrows(IOException.class, () -> backUp(0)).getMessage();
+    assertTrue(said.contains("may hold erased readings of " + NAME), said);
+  }
+
+  @Test
   void aDamagedObjectIsNamedAndTheNextRunTriesAgain() throws IOException {
     Reading erased = cluster.write(NAME, 1);
     Reading other = cluster.write(NAME, 1);

@@ -199,6 +199,11 @@ final class MadeUpCluster {
     return "e" + cut;
   }
 
+  /** As if an erasure had come and been forgotten. */
+  void forgetAnErasure(String name) {
+    change(name).erasures.put("forgotten", Erasure.forgotten(cut));
+  }
+
   /** Takes an erasure one step: it is done, then lifted, and then forgotten. */
   void advance(String name, String erasure) {
     Data data = change(name);
