@@ -56,7 +56,7 @@ final class AdmittedWrites {
     }
   }
 
-  private record Admitted(Write write, Account account) {}
+  private record Admitted(Write write, Account account, long countedBytes) {}
 
   private final WriteMemory memory;
   private final Map<Flow, Account> accounts = new HashMap<>();
@@ -97,8 +97,10 @@ final class AdmittedWrites {
       if (account.memory.isEmpty()) {
         account.earn(0, nowNanos);
       }
-      account.memory.add(write.bytes());
-      var one = new Admitted(write, account);
+      // Together they count as one write of their size does, and so leave room for others.
+      long counted = request.size() == 1 ? bytes : write.bytes() * memory.counted(bytes) / bytes;
+      account.memory.add(counted);
+      var one = new Admitted(write, account, counted);
       admitted.add(one);
       var _ = write.done().whenComplete((_, _) -> answered.add(one));
       publish(write.flow(), account, nowNanos);
@@ -165,7 +167,7 @@ final class AdmittedWrites {
     for (Admitted one; (one = answered.poll()) != null; ) {
       admitted.remove(one);
       Account account = one.account;
-      account.memory.add(-one.write.bytes());
+      account.memory.add(-one.countedBytes);
       if (!one.write.done().isCompletedExceptionally()) {
         account.earn(one.write.bytes(), nowNanos);
         earnedAtNanos = nowNanos;

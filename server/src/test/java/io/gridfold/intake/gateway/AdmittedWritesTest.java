@@ -60,6 +60,7 @@ class AdmittedWritesTest {
     assertEquals(Room.ENOUGH, admitted.admit(first, 0));
     assertEquals(Room.OVERLOADED, admitted.admit(List.of(write("b", 10), write("c", 20_000)), 0));
     assertEquals(first, admitted.sweep(REQUEST_NANOS));
+    assertEquals(Room.ENOUGH, admitted.admit(List.of(write("small", 10)), 0));
   }
 
   @Test
