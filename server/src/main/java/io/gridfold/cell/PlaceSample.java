@@ -57,6 +57,10 @@ public final class PlaceSample {
     return box;
   }
 
+  public int size() {
+    return points.size();
+  }
+
   /**
    * Two parts, of which the first has about this share of the rows. They part across the longer
    * side, or in time if all lie on one point. There are none if all are of one instant too.

@@ -18,7 +18,7 @@ public record SlabSource(TileSlab.At at) implements RunSource.Stored {
   /** A sample is from so many spells of its time. */
   private static final int SPELLS = 4;
 
-  /** Those have so many rows for each that is taken. */
+  /** It reads so many rows for each that it takes, from each spell's middle if that will do. */
   private static final int READ_FOR_ONE = 64;
 
   @Override
@@ -105,16 +105,22 @@ public record SlabSource(TileSlab.At at) implements RunSource.Stored {
     int thinning = Math.max(1, sample.meanStride() / READ_FOR_ONE);
     long spell = Math.ceilDiv(all.untilMillis() - all.fromMillis(), SPELLS);
     long read = Math.ceilDiv(spell, thinning);
-    for (long from = all.fromMillis() + (spell - read) / 2;
-        from < all.untilMillis();
-        from += spell) {
-      SlabScan scan = at.rows().columns(all.during(from, from + read));
+    for (long from = all.fromMillis(); from < all.untilMillis(); from += spell) {
+      Box whole = all.during(from, from + spell);
+      Box middle = all.during(from + (spell - read) / 2, from + (spell - read) / 2 + read);
+      int share = thinning > 1 && standsFor(middle, thinning, whole) ? thinning : 1;
+      SlabScan scan = at.rows().columns(share > 1 ? middle : whole);
       for (int row = 0; scan.next(); row -= scan.size()) {
         while (row < scan.size()) {
-          row +=
-              Math.ceilDiv(sample.add(scan.lons[row], scan.lats[row], scan.times[row]), thinning);
+          row += Math.ceilDiv(sample.add(scan.lons[row], scan.lats[row], scan.times[row]), share);
         }
       }
     }
+  }
+
+  /** Whether a part has about one in so many of the whole's rows. Coarse times can give it none. */
+  private boolean standsFor(Box part, int oneIn, Box whole) {
+    long rows = at.rowsIn(whole);
+    return 2 * Math.abs(oneIn * at.rowsIn(part) - rows) <= rows;
   }
 }

@@ -171,9 +171,13 @@ final class Regrouping {
 
   private void plan(Work now, Box box) {
     if (!box.isEmpty() && !now.sourcesOf(box).isEmpty()) {
-      int stride = Math.ceilDiv(node.settings.segmentRows(), POINTS_A_SEGMENT);
-      now.left.add(PlaceSample.of(now.sourcesOf(box), box, stride, source -> evict(now, source)));
+      now.left.add(sample(now, box));
     }
+  }
+
+  private PlaceSample sample(Work now, Box box) {
+    int stride = Math.ceilDiv(node.settings.segmentRows(), POINTS_A_SEGMENT);
+    return PlaceSample.of(now.sourcesOf(box), box, stride, source -> evict(now, source));
   }
 
   /** Takes the next step, unless it must wait for memory or files. The job is then woken later. */
@@ -201,6 +205,10 @@ final class Regrouping {
     double weight = weightIn(now, next.box());
     boolean fits = weight <= node.settings.segmentRows();
     List<PlaceSample> parts = fits ? List.of() : divide(now, next, weight);
+    if (!fits && parts.isEmpty()) {
+      // A larger box's sample may have passed over nearly all of this one's times.
+      parts = divide(now, sample(now, next.box()), weight);
+    }
     if (fits || (now.forced && parts.isEmpty())) {
       return node.withRoomFor((long) weight, job, () -> write(now, now.left.remove().box()));
     }
