@@ -37,7 +37,7 @@ To know which files are older than a forgotten erasure, the map keeps the highes
 
 With right clocks too, backups that lie over 30 days apart can miss an erasure from its start to its end. The older objects then have its readings, and no rule can find them.
 
-So a backup's list of erasures names the last drop that each dataset has forgotten. If that is later than the repository's last backup, the next backup fails, names the dataset, and asks for a new prefix or folder. It errs only if the erasure was pending at that last backup.
+So the list of erasures that a repository's backup gets names the last drop that each dataset has forgotten. If that is later than the repository's last backup, the next backup fails, names the dataset, and asks for a new prefix or folder. It errs only if the erasure was pending at that last backup.
 
 The drop travels as a lifted erasure that matches nothing. A frame of its own would be plainer, but the commands of 0.6.0 would take that for damage, and could not back up an upgraded cluster.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The map keeps the last drop that it has forgotten, and older files are [read only if they may be the last copy](../erasures-in-doubt.md#files-that-cannot-be-filtered). A repository that has [missed an erasure](../erasures-in-doubt.md#a-repository-that-has-missed-one) is told by the same number.
 
-**Test.** The case `forgotten` in `RecoveredErasuresTest`, and `ErasedBackupsTest.aRepositoryThatHasMissedAnErasureTakesNoMoreBackups`.
+**Test.** The case `forgotten` in `RecoveredErasuresTest`, `ErasedBackupsTest.aRepositoryThatHasMissedAnErasureTakesNoMoreBackups`, and `regressions/backup-misses-a-forgotten-erasure.py`.
