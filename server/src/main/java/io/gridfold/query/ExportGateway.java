@@ -250,7 +250,9 @@ public final class ExportGateway {
                 ? context.map().origins().stream().map(RestoreNote::text).toList()
                 : List.of(),
             opening.listing.births(),
-            context.map().withForgotten(opening.listing.erasures()));
+            order.scan.mayRepeat()
+                ? context.map().withForgotten(opening.listing.erasures())
+                : opening.listing.erasures());
     var export =
         new TileExport(
             context,
