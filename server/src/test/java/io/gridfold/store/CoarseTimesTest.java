@@ -124,16 +124,23 @@ class CoarseTimesTest {
 
   @Test
   void anErasureDividesALargeSlabBeforeItBuildsAny() {
-    for (int second = 0; second < 70; second++) {
-      report(START + 1_000L * second, 3 * CARS, _ -> 0);
-    }
+    var largeBins =
+        new StoreSettings(1_024, 2_048, 8_192, 1 << 20, SEGMENT_ROWS, HOUR, 1 << 28, 1 << 27);
+    rig = new Rig(largeBins, Feed.Kind.TRAFFIC, 1);
+    report(START, 150_000, _ -> 0);
+    report(START + 1_000, 20_000, _ -> 0);
     rig.checkpoint();
     assertTrue(slabs().getFirst().rows().rows() > SEGMENT_ROWS);
     var rule = ErasureRule.of(List.of(Box.ALL), Long.MIN_VALUE, Long.MAX_VALUE, Set.of("c7"));
     var filter = new ErasureFilter(List.of(rule));
     for (int tries = 0; ; tries++) {
       var sorted = rig.store.sort(filter, true);
-      rig.settle();
+      while (!rig.tasks.isEmpty()) {
+        rig.work(1);
+        for (Segment segment : ((Version) rig.store.current()).segments()) {
+          assertTrue(segment.rows() <= SEGMENT_ROWS, segment.rows() + " rows");
+        }
+      }
       if (sorted.resultNow()) {
         break;
       }
@@ -143,9 +150,6 @@ class CoarseTimesTest {
     rig.store.dropSorted();
     rig.store.add(++rig.cut, List.of());
     rig.held.removeIf(row -> row.sensor().equals("c7"));
-    ((Version) rig.store.current())
-        .segments()
-        .forEach(segment -> assertTrue(segment.rows() <= SEGMENT_ROWS, segment.rows() + " rows"));
     rig.verify();
   }
 }
