@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A body's text, which ends its parsing if the request has ended, or if it takes far more than its
@@ -45,6 +46,7 @@ public final class ParseLimit extends FilterInputStream {
   private final long startNanos;
   private long readBytes;
   private long checkedBytes;
+  private @Nullable RuntimeException stop;
 
   /**
    * Begins to count.
@@ -74,16 +76,29 @@ public final class ParseLimit extends FilterInputStream {
 
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
-    if (readBytes - checkedBytes >= CHECK_BYTES) {
-      checkedBytes = readBytes;
-      check();
+    throwIfStopped();
+    try {
+      if (readBytes - checkedBytes >= CHECK_BYTES) {
+        checkedBytes = readBytes;
+        check();
+      }
+      int count = in.read(into, offset, Math.min(length, CHECK_BYTES));
+      readBytes += Math.max(0, count);
+      if (readBytes > textBytes) {
+        throw new Outgrown(workBytes);
+      }
+      return count;
+    } catch (RuntimeException thrown) {
+      stop = thrown;
+      throw thrown;
     }
-    int count = in.read(into, offset, Math.min(length, CHECK_BYTES));
-    readBytes += Math.max(0, count);
-    if (readBytes > textBytes) {
-      throw new Outgrown(workBytes);
+  }
+
+  /** Throws what has ended the reading, if anything has. A parser's library may have wrapped it. */
+  public void throwIfStopped() {
+    if (stop != null) {
+      throw stop;
     }
-    return count;
   }
 
   private void check() {

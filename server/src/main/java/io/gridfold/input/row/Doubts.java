@@ -73,9 +73,10 @@ public final class Doubts {
     }
   }
 
-  /** Judges the rows that have waited since the last call, as a slow feed's must be. */
+  /** Lets the rows go on that have waited since the last call, unless waiting may yet save one. */
   public void judgeStale() {
-    while (holdsRows() && (waiting.element().line <= staleLine || isSettled(waiting.element()))) {
+    while (waiting.peek() instanceof Row first
+        && (isSettled(first) || (first.line <= staleLine && fault(first) == null))) {
       judge(waiting.remove());
     }
     staleLine = holdsRows() ? waiting.getLast().line : 0;

@@ -87,7 +87,8 @@ public final class OuterObject {
       closed |= (closed & whole.bit()) == 0 ? 0 : whole.parts();
     }
     open[share] &= ~closed;
-    return open[share] != 0;
+    // A feed's array may never end, and its rows are whole without their tags.
+    return (open[share] & (batches.isLive ? ~Field.TAGS : -1)) != 0;
   }
 
   private void hold(Waiting next, boolean isOpen) {
