@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tiles could add any number of rows, but the feed and the queries share the cores. */
 class WriteBudgetTest {
@@ -78,6 +79,25 @@ class WriteBudgetTest {
     assertTrue(queryMillis.contains(Long.MAX_VALUE), "no query was refused");
     assertEquals(0, feed.refused(), feed::toString);
     assertTrue(feed.millis(0.99) <= 100, feed::toString);
+  }
+
+  /** The queries fill three quarters of their threads, however few rows come. */
+  @ParameterizedTest
+  @ValueSource(longs = {6, 2 * 60})
+  void oldRowsKeepTheFloorBesideBusyQueries(long minutesOld) {
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    searchNanos = 9 * MILLIS / 4;
+    scene.world.setSearchCost((_, _) -> searchNanos);
+    setRowCost(ROW_NANOS);
+    var feed = new Feed(scene.rig, "d", scene.nodes(), LIMIT_ROWS_PER_SECOND, minutesOld * 60_000);
+    ask(2_000, 12_000);
+    feed.startCounting();
+    queryMillis.clear();
+    ask(2_000, 4_000);
+    // Applying and folding may take an eighth of two cores.
+    long floorRowsPerSecond = 2 * SECONDS / 8 / ROW_NANOS;
+    assertTrue(feed.acknowledgedRows() >= 0.8 * 4 * floorRowsPerSecond, feed::toString);
+    assertTrue(queryMillis.stream().allMatch(millis -> millis <= 200), "a query was slow");
   }
 
   /** Rows that are sent again out of order cost twice as much here. */
