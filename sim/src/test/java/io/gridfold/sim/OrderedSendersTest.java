@@ -50,6 +50,23 @@ class OrderedSendersTest {
     finish();
   }
 
+  /** Its open writes span many seconds, and at the limit it goes at 20 times its usual rate. */
+  @Test
+  void oneQueueOfALightFeedCatchesUpAtTheLimit() {
+    start(1);
+
+    var sender =
+        new Sender(scene.world.nowMillis() - 280_000, 20_000L * ROWS / LIMIT_ROWS_PER_SECOND);
+    senders.add(sender);
+    for (int connection = 0; connection < 600; connection++) {
+      sender.sendNext();
+    }
+    // At the limit it takes 15 s.
+    scene.world.runFor(17 * SECONDS);
+    assertTrue(backlogsMillis().getMax() <= 2_000, backlogsMillis()::toString);
+    finish();
+  }
+
   @Test
   void aSenderWithNoBacklogIsNotHeldUp() {
     start(1);
@@ -98,7 +115,9 @@ class OrderedSendersTest {
   private void resumeAfterAStall() {
     scene.world.runFor(10 * SECONDS);
     for (int i = 0; i < SENDERS; i++) {
-      var sender = new Sender(scene.world.nowMillis() - STALL_MILLIS + i * PERIOD_MILLIS / SENDERS);
+      var sender =
+          new Sender(
+              scene.world.nowMillis() - STALL_MILLIS + i * PERIOD_MILLIS / SENDERS, PERIOD_MILLIS);
       senders.add(sender);
       for (int connection = 0; connection < 6 + i % 7; connection++) {
         sender.sendNext();
@@ -122,15 +141,17 @@ class OrderedSendersTest {
 
   private final class Sender {
     final TreeSet<Long> unacknowledgedMillis = new TreeSet<>();
+    private final long periodMillis;
     private long nextMillis;
 
-    Sender(long firstMillis) {
+    Sender(long firstMillis, long periodMillis) {
+      this.periodMillis = periodMillis;
       nextMillis = firstMillis;
     }
 
     void sendNext() {
       long millis = nextMillis;
-      nextMillis += PERIOD_MILLIS;
+      nextMillis += periodMillis;
       unacknowledgedMillis.add(millis);
       // The batch adds its marker.
       List<Reading> rows =

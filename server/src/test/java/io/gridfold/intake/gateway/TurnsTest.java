@@ -52,9 +52,20 @@ class TurnsTest {
   void delayedWritesGoOldestFirstToo() {
     assertEquals(LIVE, write("d", 0).flow());
     var _ = overload(DELAYED, 60, 50);
+    assertEquals(LIVE, write("d", 0).flow());
     assertTrue(hasTurn(write("d", 70)));
     assertFalse(hasTurn(write("d", 50)));
     assertTrue(hasTurn(write("d", 15)));
+  }
+
+  @Test
+  void theBandGrowsWithThePaceOfTheRear() {
+    overload(LIVE, 280, 50).forEach(write -> write.done().complete(new Written(1, 1, 0, 0)));
+    pass(50);
+    Stream.generate(() -> write("d", 250)).limit(50).forEach(this::hasTurn);
+    pass(50);
+    assertTrue(hasTurn(write("d", 235)));
+    assertFalse(hasTurn(write("d", 225)));
   }
 
   @Test
@@ -83,7 +94,6 @@ class TurnsTest {
   void theOrderEndsWithTheOverload() {
     var _ = overload(LIVE, 60, 50);
     pass(3_100);
-    assertFalse(fronts.hasTurns());
     assertTrue(hasTurn(write("d", 50)));
   }
 
@@ -110,7 +120,12 @@ class TurnsTest {
       assertEquals(flow, write.flow());
       assertTrue(hasTurn(write));
     }
+    // The rear stands still for a round, so the band is the least.
     pass(50);
+    pass(2_000);
+    fronts.onOverload(flow, millis * MILLIS);
+    pass(1_000);
+    fronts.onOverload(flow, millis * MILLIS);
     return open;
   }
 
