@@ -129,6 +129,11 @@ public final class Draft {
     return tiles.containsKey(tile.id());
   }
 
+  public boolean dropsReplicaOf(Tile tile) {
+    return tiles.get(tile.id()) instanceof Tile next
+        && !next.replicas().containsAll(tile.replicas());
+  }
+
   /** The change, or null if there is none. */
   public @Nullable Change build() {
     boolean catalog = !datasets.isEmpty() || !removedDatasets.isEmpty();

@@ -79,7 +79,9 @@ public final class Trimmer implements Policy {
         context.bufferFill() > 1
             ? "the intake buffer is full, because tiles are not being saved; see the nodes' health and logs"
             : disks;
+    // A replica that has just been dropped for its full disk may be one of the two that have saved.
     if (retained.isEmpty()
+        || touched.stream().anyMatch(draft::dropsReplicaOf)
         || context.nowNanos() - trimmedAtNanos < context.tuning().checkpointNanos() / 16) {
       return;
     }
