@@ -163,8 +163,6 @@ class MeasurementsTest {
   private void deleteUnheard() {
     await(write(one, "=cars")).join();
     deafenOne();
-    // Its admin cut is sure to follow that write only after a fresh round.
-    await(other.datasets()).join();
     await(naming(other).delete("fleet")).join();
   }
 

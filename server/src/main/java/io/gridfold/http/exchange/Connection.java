@@ -96,7 +96,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.shared = shared;
     this.router = router;
     client = Client.unknown(channel);
-    adminCut = shared.cluster.service().commandCut();
+    adminCut = shared.cluster.service().adminCut();
     pipeline = new ClientPipeline(channel, tls, this::onInput, this::owesReply);
   }
 
@@ -279,7 +279,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Call it before a reply's first byte leaves. */
   void onReply() {
     if (parked.isEmpty() && !pipeline.hasInput()) {
-      adminCut = shared.cluster.service().commandCut();
+      adminCut = shared.cluster.service().adminCut();
     }
   }
 

@@ -44,7 +44,9 @@ final class DatasetCreator {
   void createFor(Write write) {
     String name = write.dataset();
     if (!write.mayBeAdded() && commands.isAheadOfDeletion(name, write.sending())) {
-      context.freshness().fresh(_ -> refuseIfStillAhead(write));
+      context
+          .freshness()
+          .fresh(_ -> commands.whenReached(write.sending(), () -> refuseIfStillAhead(write)));
       return;
     }
     List<Write> waiting = awaitingDataset.computeIfAbsent(name, _ -> new ArrayList<>());
