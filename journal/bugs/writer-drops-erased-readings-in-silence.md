@@ -6,8 +6,10 @@
 
 **Cause.** `BatchSender` read a reply's `errors` and `expired`, and not `erased`, which is only a count.
 
-**Fix.** A batch that has both stored and erased rows is sent again in halves, until each part is of one kind. Both halves are always sent: working one out by subtraction would name the wrong rows if an erasure began or was lifted between two requests. Having the reply name the rows was turned down, since rows have lost their line numbers by the time that the gateway filters them.
+**A first fix** sent a batch again in halves until each part was of one kind. I had priced one erased row among 1,000, at 20 requests. An independent test erased a depot's box, which took a tenth of the feed: 20,000 readings then needed 16,940 requests and 54 s, for 20 and 1 s.
 
-**Cost.** One erased row among 1,000 costs about 20 more requests, with 2,000 rows that count once. A writer with the default listener now throws at the next flush, as it does for expired readings.
+**Fix.** The reply has `erased_rows`, a bit for each row. The same feed takes 20 requests. Halving is left for nodes that have yet to be upgraded.
 
-**Tests.** `BatchWriterTest.exactlyTheErasedReadingsAreReportedAmongAllOtherKinds`, seen to fail on 0.6.0.
+**Cost.** A writer with the default listener now throws at the next flush, as it does for expired readings.
+
+**Tests.** `BatchWriterTest.exactlyTheErasedReadingsAreReportedAmongAllOtherKinds`, seen to fail on 0.6.0, and `regressions/erased-rows-stall-the-writer.py`.

@@ -1,6 +1,8 @@
 package io.gridfold.client;
 
 import java.io.ByteArrayOutputStream;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +71,10 @@ final class Json {
         attempts.sent(),
         tree.path("passed_over").asLong(0),
         share.path("missing").asLong(0),
-        share.path("erased").asLong(0));
+        share.path("erased").asLong(0),
+        BitSet.valueOf(Base64.getDecoder().decode(share.path("erased_rows").asString(""))).stream()
+            .boxed()
+            .toList());
   }
 
   static String erasure(Query readings) {

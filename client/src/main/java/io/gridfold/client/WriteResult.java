@@ -17,6 +17,8 @@ import java.util.List;
  *     covers
  * @param missing the rows that had no value for this dataset, under {@code missing=skip}
  * @param erased the rows that are not stored because they match an erasure
+ * @param erasedRows their places, from 0, among the rows that were neither bad nor without a value.
+ *     It is empty if the node is of 0.6.0
  */
 public record WriteResult(
     long accepted,
@@ -28,7 +30,8 @@ public record WriteResult(
     int attempts,
     long passedOver,
     long missing,
-    long erased) {
+    long erased,
+    List<Integer> erasedRows) {
   /** One with no erased rows. */
   public WriteResult(
       long accepted,
@@ -40,7 +43,18 @@ public record WriteResult(
       int attempts,
       long passedOver,
       long missing) {
-    this(accepted, cut, rejected, errors, expired, earliestCut, attempts, passedOver, missing, 0);
+    this(
+        accepted,
+        cut,
+        rejected,
+        errors,
+        expired,
+        earliestCut,
+        attempts,
+        passedOver,
+        missing,
+        0,
+        List.of());
   }
 
   /** A row's line, or its number in a JSON array, from 1, and what is wrong with it. */

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
@@ -27,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -40,6 +44,7 @@ class BatchWriterTest {
   private final Set<String> stored = ConcurrentHashMap.newKeySet();
   private final CountDownLatch arrived = new CountDownLatch(1);
   private volatile CountDownLatch gate = new CountDownLatch(0);
+  private volatile boolean namesErasedRows;
   private StubNode node;
   private Gridfold client;
 
@@ -86,8 +91,10 @@ class BatchWriterTest {
     assertEquals(250, stored.size());
   }
 
-  @Test
-  void exactlyTheErasedReadingsAreReportedAmongAllOtherKinds() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exactlyTheErasedReadingsAreReportedAmongAllOtherKinds(boolean byOlderNode) {
+    namesErasedRows = !byOlderNode;
     var random = new Random(7);
     var expected = new HashMap<Reading, String>();
     var reported = new ConcurrentHashMap<Reading, String>();
@@ -114,6 +121,7 @@ class BatchWriterTest {
     }
     assertEquals(expected, reported);
     assertEquals(400 - expected.size(), stored.size());
+    assertTrue(byOlderNode || node.seen.size() == 4, node.seen.size() + " requests");
   }
 
   @Test
@@ -429,7 +437,7 @@ class BatchWriterTest {
     var errors = new ArrayList<String>();
     int line = 0;
     int expired = 0;
-    int erased = 0;
+    var erased = new BitSet();
     for (JsonNode row : JsonMapper.shared().readTree(request.body())) {
       line++;
       if (row.get("lat").asDouble() > 90) {
@@ -437,17 +445,18 @@ class BatchWriterTest {
       } else if (row.get("time").asLong() < 1000) {
         expired++;
       } else if (row.get("sensor").asString().startsWith("erased")) {
-        erased++;
+        erased.set(line - 1 - errors.size());
       } else {
         stored.add(row.get("sensor").asString());
       }
     }
     String reply =
-        "{'accepted':%d,'cut':1,'expired':%d,'erased':%d,'rejected':%d,'errors':%s}"
+        "{'accepted':%d,'cut':1,'expired':%d,'erased':%d,'erased_rows':'%s','rejected':%d,'errors':%s}"
             .formatted(
-                line - expired - erased - errors.size(),
+                line - expired - erased.cardinality() - errors.size(),
                 expired,
-                erased,
+                erased.cardinality(),
+                namesErasedRows ? Base64.getEncoder().encodeToString(erased.toByteArray()) : "",
                 errors.size(),
                 errors.subList(0, Math.min(100, errors.size())));
     StubNode.reply(200, reply).answer(exchange, request);

@@ -135,7 +135,7 @@ public final class KeptRequest {
     return last.stream()
         .map(one ->
             new Service.Written(
-                one.cut(), Math.min(earlier, one.earliestCut()), one.expired(), one.erased()))
+                one.cut(), Math.min(earlier, one.earliestCut()), one.expired(), one.erasedRows()))
         .toList();
   }
 

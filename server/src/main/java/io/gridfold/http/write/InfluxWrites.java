@@ -92,9 +92,9 @@ public final class InfluxWrites {
         new Service.Written(
             shares.stream().mapToLong(Service.Written::cut).max().orElseThrow(),
             shares.stream().mapToLong(Service.Written::earliestCut).min().orElseThrow(),
-            shares.stream().mapToInt(Service.Written::expired).sum(),
-            shares.stream().mapToInt(Service.Written::erased).sum());
-    long stored = parsed.readings() - written.expired() - written.erased();
+            shares.stream().mapToInt(Service.Written::expired).sum());
+    int erased = shares.stream().mapToInt(Service.Written::erased).sum();
+    long stored = parsed.readings() - written.expired() - erased;
     if (parsed.rejected() > 0 && parsed.readings() == 0) {
       throw firstFault(parsed);
     }

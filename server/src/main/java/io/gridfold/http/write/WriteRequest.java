@@ -66,6 +66,7 @@ public record WriteRequest(InputFormat format, InputOptions options, Receipt rec
     out.writeNumberProperty("expired", written.expired());
     if (written.erased() > 0) {
       out.writeNumberProperty("erased", written.erased());
+      out.writeBinaryProperty("erased_rows", written.erasedRows().toByteArray());
     }
     if (rule == Missing.SKIP) {
       out.writeNumberProperty("missing", share.missing());

@@ -5,7 +5,6 @@ import io.gridfold.ledger.map.Erasures;
 import io.gridfold.reading.ErasureFilter;
 import io.gridfold.reading.Rows;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -17,8 +16,8 @@ public final class ErasedRows {
   private final int dataset;
   private final Erasures erasures;
 
-  /** For each write, their times. */
-  private final List<long[]> times = new ArrayList<>();
+  /** For each write, their places among its rows. */
+  private final List<BitSet> places = new ArrayList<>();
 
   ErasedRows(int dataset, Erasures erasures) {
     this.dataset = dataset;
@@ -31,7 +30,7 @@ public final class ErasedRows {
       return rows;
     }
     BitSet matching = erasures.forWrites().matching(rows);
-    times.add(matching.stream().mapToLong(row -> rows.timeMillis()[row]).toArray());
+    places.add(matching);
     return ErasureFilter.without(rows, matching);
   }
 
@@ -40,10 +39,14 @@ public final class ErasedRows {
     return map.erasures(dataset).rulesCut != erasures.rulesCut;
   }
 
-  /** How many the write with this number had. One that has expired counts as that instead. */
-  int count(int write, long horizonMillis) {
-    return times.isEmpty()
-        ? 0
-        : (int) Arrays.stream(times.get(write)).filter(time -> time >= horizonMillis).count();
+  /** Those of the write with this number and these rows. One that has expired counts as that. */
+  BitSet of(int write, Rows rows, long horizonMillis) {
+    var unexpired = new BitSet(0);
+    if (!places.isEmpty()) {
+      places.get(write).stream()
+          .filter(row -> rows.timeMillis()[row] >= horizonMillis)
+          .forEach(unexpired::set);
+    }
+    return unexpired;
   }
 }
