@@ -94,8 +94,8 @@ test_module() {
       echo "$file"
     fi
   done)
-  on_build --projects "$module" surefire:test "-Dtest=$(printf '%s,' "${tests[@]}")" "${@:3}"
-  require_reports "$module/target/surefire-reports" "${tests[@]}"
+  on_build --projects "$module" surefire:test "-Dtest=$(printf '%s,' "${tests[@]}")" "${@:3}" &&
+    require_reports "$module/target/surefire-reports" "${tests[@]}"
 }
 
 # Starts that as a step for each of the clients' modules. Their tests have time-outs of seconds.
@@ -115,8 +115,8 @@ start_heavy_tests() {
 
 # Runs those of the tests that start real nodes which are given, as Class or Class#method.
 test_real_nodes() {
-  on_build --projects cli failsafe:integration-test failsafe:verify "-Dit.test=$(printf '%s,' "$@")"
-  require_reports cli/target/failsafe-reports "$@"
+  on_build --projects cli failsafe:integration-test failsafe:verify "-Dit.test=$(printf '%s,' "$@")" &&
+    require_reports cli/target/failsafe-reports "$@"
 }
 
 # Checks the format, and compiles with Error Prone and NullAway. It leaves the build alone.

@@ -40,6 +40,7 @@ A first exemption, for any write within 5 s of the clock, would not have covered
 | 0.6.0, in the study | | 2.1 to 3.6 | 2.5; 1.8; 1.8 | 1.01; 0.98; 2.26 | 100, 72 and 14 s |
 | band of 4 s | 55 to 90 | 2.37 | 1.66 | held: 2.13, and 18 s behind after 90 s | 4 to 9 s |
 | the same, watched for 200 s | 85 to 117 | 2.09 | 1.46 | **not held:** 1.7 to 1.9 at first, then 1.41, and 28 s behind | about 3 to 6 s |
+| today's | 43 to 110 | 2.33 | 1.28 | held: 1.94, and 4 s behind after 90 s | 3 to 7 s |
 
 In the run that did not hold the senders stayed in step. Other work ran on its cores and grew meanwhile, which may be the cause, but that was not shown.
 Whether the limit in order has changed on real nodes was not measured by alternate runs. It varies by more than a third on this machine.
@@ -75,7 +76,7 @@ So the test's seed passes, and another change of timing can turn it again. Trace
 Real margin needs cheaper side rows, and queries that leave a busy node sooner.
 
 The first version also swept for 3 s after an overload on an idle gateway. That refused nothing, but moved the simulation's events, and seed 2 of `smallNodesTakeNewTilesUnnoticed` then had 1,025 queries fail, half a minute later.
-Turns now end when a gateway is idle, and the seed passes. The weakness that it met is still there, and was not traced.
+Turns now end when a gateway is idle, and the seed passes. The weakness that it met is still there, and was not traced. Seed 1 has since met it too, with and without turns.
 
 ## What is left
 
