@@ -31,7 +31,7 @@ class TurnsTest {
     assertFalse(hasTurn(write("d", 50)));
     assertEquals(LIVE, write("d", 62).flow());
 
-    backlog.forEach(write -> write.done().complete(new Written(1, 1, 0, 0)));
+    backlog.forEach(write -> write.done().complete(new Written(1, 1, 0)));
     pass(50);
     assertTrue(hasTurn(write("d", 50)));
   }
@@ -60,7 +60,7 @@ class TurnsTest {
 
   @Test
   void theBandGrowsWithThePaceOfTheRear() {
-    overload(LIVE, 280, 50).forEach(write -> write.done().complete(new Written(1, 1, 0, 0)));
+    overload(LIVE, 280, 50).forEach(write -> write.done().complete(new Written(1, 1, 0)));
     pass(50);
     Stream.generate(() -> write("d", 250)).limit(50).forEach(this::hasTurn);
     pass(50);
