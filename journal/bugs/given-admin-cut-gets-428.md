@@ -6,10 +6,8 @@
 
 **Cause.** The header named a command's cut before a majority knew it. Another node's fresh round could end one cut lower, and took the header for one of a lost history. Writes to a deleted dataset made the same comparison.
 
-**Fix.** The header has only confirmed cuts. A node that sees a command starts a round at once, and a command's 409 waits for it, so that its header is good for the next try. Connections are still dated by the last command that the node knows.
+**Fix.** A node that is named a later cut than it has waits for that, for up to a second, before it refuses. A first fix gave only confirmed cuts, and [cost a round on every node](../an-extra-round-moved-every-seed.md).
 
-Asking the leader before a refusal lost by reading: rounds need no leader, and the writes would have needed the same step.
-
-**Cost.** One round on each node for each admin command.
+**Cost.** A cut from a lost history gets its 428 a second later.
 
 **Tests.** `AdminCommandsTest.anAdminCutThatAFarLeaderHasJustGivenCountsAtAnyNode`.
