@@ -36,3 +36,4 @@ A wrong clock can make a start ask again. A file that appears while a lone node 
 | **keep `ledger/reach`** | a second sync, only with the option |
 
 My first plan counted such a log as blank, as for other damage. But two torn logs from before the option was set would then have been a blank majority, which needs an operator though all three members run. A mark of its own only keeps the member from doing without the silent.
+Using that mark for certain damage too was a mistake, which [lost writes](bugs/damaged-trusted-log-counts-beside-an-empty-one.md). Such a log counts as blank again.

@@ -40,6 +40,8 @@ public interface Consensus {
    *     Another thread may take names out
    * @param trustsDisk whether a sole voter may take its log for the newest, with no voucher
    * @param absentAfterNanos when a start on a whole log counts the silent members as absent too
+   * @param keepsReach whether it pays for telling a damaged log from a torn one, which a later
+   *     start needs even if this one waits for all
    */
   record Options(
       NodeId self,
@@ -48,7 +50,8 @@ public interface Consensus {
       int snapshotEvery,
       Collection<NodeId> absent,
       boolean trustsDisk,
-      long absentAfterNanos) {
+      long absentAfterNanos,
+      boolean keepsReach) {
     public Options {
       if (!founders.isEmpty()) {
         Group.checkVoters(founders);

@@ -226,19 +226,31 @@ final class RaftLogFile {
     return last;
   }
 
+  /** Whether a log has lost a frame that had been synced. */
+  enum Loss {
+    NONE,
+    POSSIBLE,
+    CERTAIN
+  }
+
   /**
-   * Whether the log that was read, and ends at this index, may have lost a frame that had been
-   * synced. A bad tail counts as torn only if {@code reach} ends just where that begins.
+   * That of the log that was read, which ends at this index. A bad tail counts as torn only if
+   * {@code reach} ends just where that begins. Fewer bytes alone prove nothing, since a crash may
+   * come between replacing the two files.
    */
-  boolean mayHaveLostFrames(long lastIndex) {
-    int order;
+  Loss loss(long lastIndex) {
+    long[] reached;
     try {
-      order = Arrays.compare(new long[] {lastIndex, log.soundBytes()}, readReached());
+      reached = readReached();
     } catch (DamagedFileException _) {
-      order = 1;
+      reached = new long[2];
     }
+    int order = Arrays.compare(new long[] {lastIndex, log.soundBytes()}, reached);
     boolean badTail = log.size() > log.soundBytes();
-    return damage != null || order < 0 || (badTail && (order > 0 || !reach.wasWhole()));
+    if (damage != null || lastIndex < reached[0] || (badTail && order < 0)) {
+      return Loss.CERTAIN;
+    }
+    return order < 0 || (badTail && (order > 0 || !reach.wasWhole())) ? Loss.POSSIBLE : Loss.NONE;
   }
 
   /**

@@ -179,7 +179,11 @@ final class RollCall {
     }
     List<NodeId> silent = guard.settled() ? List.of() : guard.awaited(latest());
     if (!silent.isEmpty()) {
-      return "It has yet to hear from " + silent;
+      return "It has yet to hear from "
+          + silent
+          + (log.standing().doubted()
+              ? ". Its own log may have lost its last records, so doing without those nodes' folders may lose writes"
+              : "");
     }
     List<NodeId> ahead = guard.aheadOf(last());
     return ahead.isEmpty()

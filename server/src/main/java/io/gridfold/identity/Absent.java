@@ -1,12 +1,13 @@
 package io.gridfold.identity;
 
+import io.gridfold.consensus.Group;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.map.ClusterMap;
+import io.gridfold.ledger.cut.LedgerView;
 import io.gridfold.ledger.map.NodeInfo;
 import java.util.Collection;
 import java.util.Collections;
@@ -52,10 +53,15 @@ public final class Absent {
     return Collections.unmodifiableCollection(standing);
   }
 
-  /** Spends the word for each node that has registered since this cut. */
-  void onMap(ClusterMap map, long foldersCut) {
+  /**
+   * Spends the word for each node that has registered since the folder's cut. A member's starts up
+   * to this one come with the greetings, and the folder may know them before its log does.
+   */
+  void onAdvance(LedgerView view, long foldersCut, Group foldersGroup) {
+    long ownCut = view.registeredAt() == 0 ? Long.MAX_VALUE : view.registeredAt();
     for (NodeId node : standing) {
-      if (map.node(node) instanceof NodeInfo info && info.incarnation() > foldersCut) {
+      if (view.map().node(node) instanceof NodeInfo info
+          && info.incarnation() > (foldersGroup.has(node) ? ownCut : foldersCut)) {
         onReturn(node);
       }
     }

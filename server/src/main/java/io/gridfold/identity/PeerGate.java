@@ -90,7 +90,10 @@ public final class PeerGate {
     context.view().onAdvance(name::onAdvance);
     context.view().onAdvance(cluster::onAdvance);
     context.view().onAdvance(addresses::onAdvance);
-    context.view().onAdvance(() -> absent.onMap(context.map(), trials.folderCut()));
+    context
+        .view()
+        .onAdvance(
+            () -> absent.onAdvance(context.view(), trials.folderCut(), trials.storedGroup()));
     context.feed().onLevel(addresses::onEntries);
   }
 
@@ -265,6 +268,9 @@ public final class PeerGate {
       return waits
           + ". It was given none of the addresses that its folder remembers, so it dials only "
           + contacts.all();
+    }
+    if (consensus().known().has(context.self())) {
+      return waits + ". They are " + consensus().known().members() + adviceOnAbsent();
     }
     return context.map().nodes().isEmpty()
         ? waits

@@ -20,11 +20,14 @@ final class TrustedFile {
   /** A snapshot of a volume that is mounted on another machine shows nothing but its age. */
   private static final Duration LIFE = Duration.ofHours(1);
 
+  /** A file system may have a clock of its own. */
+  private static final Duration SKEW = Duration.ofMinutes(1);
+
   private TrustedFile() {}
 
   /**
    * Deletes the file if it is older than the boot, the last run on this path, or the log's arrival
-   * in the folder.
+   * in the folder, or if its time has yet to come.
    */
   static void dropIfOld(Path dataFolder, Instant lastRun) throws IOException {
     Path file = dataFolder.resolve("ledger/trusted");
@@ -36,12 +39,13 @@ final class TrustedFile {
     Instant arrival =
         Files.readAttributes(log, BasicFileAttributes.class).creationTime().toInstant();
     Instant made = Files.getLastModifiedTime(file).toInstant();
-    if (Stream.of(now.minus(LIFE), now.minus(uptime()), lastRun, arrival)
-        .anyMatch(made::isBefore)) {
+    if (made.isAfter(now.plus(SKEW))
+        || Stream.of(now.minus(LIFE), now.minus(uptime()), lastRun, arrival)
+            .anyMatch(made::isBefore)) {
       Files.delete(file);
       LOG.warn(
           "ledger/trusted is deleted, since it was not made for this start: it is from {}, and so from before the last run,"
-              + " a reboot or a copy of this folder, or over an hour old. Create it again if this start asks for it.",
+              + " a reboot or a copy of this folder, over an hour old, or ahead of the clock. Create it again if this start asks for it.",
           made);
     }
   }

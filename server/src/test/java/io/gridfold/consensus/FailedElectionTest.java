@@ -83,7 +83,14 @@ class FailedElectionTest implements Loop, Consensus.Machine {
             null);
     var options =
         new Consensus.Options(
-            NODES.getFirst(), NODES, 300 * Tuning.MILLIS, 20, List.of(), false, Long.MAX_VALUE);
+            NODES.getFirst(),
+            NODES,
+            300 * Tuning.MILLIS,
+            20,
+            List.of(),
+            false,
+            Long.MAX_VALUE,
+            false);
     consensus = Consensus.start(env, options, this, this::answer);
     consensus.found();
   }

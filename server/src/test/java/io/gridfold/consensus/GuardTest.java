@@ -75,7 +75,7 @@ class GuardTest {
 
   private Guard start(boolean blank, boolean proven) {
     return new Guard(
-        new Consensus.Options(A, group.voters(), 1, 1, List.of(), false, Long.MAX_VALUE),
+        new Consensus.Options(A, group.voters(), 1, 1, List.of(), false, Long.MAX_VALUE, false),
         BOOT,
         new RaftLogFile.Standing(group.voters(), 1, null, group, blank, false),
         proven);

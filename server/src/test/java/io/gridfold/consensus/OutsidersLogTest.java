@@ -77,7 +77,7 @@ class OutsidersLogTest implements Loop {
             null);
     var options =
         new Consensus.Options(
-            new NodeId("e"), FOUNDERS, Tuning.SECONDS, 20, List.of(), false, Long.MAX_VALUE);
+            new NodeId("e"), FOUNDERS, Tuning.SECONDS, 20, List.of(), false, Long.MAX_VALUE, false);
     return Consensus.start(env, options, null, (_, _) -> {});
   }
 

@@ -75,6 +75,11 @@ class VoucherFileTest {
     Files.setLastModifiedTime(word, FileTime.from(made.toInstant().minusSeconds(1)));
     start(image);
     assertFalse(Files.exists(word), "it came with the copy");
+
+    word = Files.createFile(image.resolve("ledger/trusted"));
+    Files.setLastModifiedTime(word, FileTime.from(made.toInstant().plusSeconds(86_400)));
+    start(image);
+    assertFalse(Files.exists(word), "a clock was wrong, so its age is not known");
   }
 
   private void start(Path folder) throws IOException {

@@ -168,9 +168,57 @@ final class KnownOutagesTest {
     other.host().crash();
     for (int start = 0; start < 2; start++) {
       assertEquals(end.equals("torn"), scene.world.runUntil(leader::serves, 60 * SECONDS));
+      assertEquals(!end.equals("torn"), other.waitsWith("may have lost its last records"));
       other.host().reboot();
     }
     scene.finish();
+  }
+
+  /** Only the harmed log and the emptied one had the last write. */
+  @ParameterizedTest
+  @ValueSource(strings = {"middle", "end", "end of a first run", "cut off"})
+  void norDoesADamagedLogVouchForTheHistoryBesideAnEmptyOne(String harm) {
+    for (Member node : scene.nodes()) {
+      node.assure(new Assurances(List.of(), true, false));
+      node.host().crash();
+      if (harm.endsWith("first run") && node.equals(other)) {
+        node.host().disk().wipe();
+      }
+      health.await();
+    }
+    scene.write(leader, scene.newReadings(20));
+    scene.awaitTrim();
+    scene.world.network().isolate(List.of(leader.host()));
+    scene.write(other, scene.newReadings(5));
+    long nextRecord = other.host().disk().sizeBytes("ledger/log");
+    scene.write(other, scene.newReadings(5));
+    scene.write(other, scene.newReadings(5));
+    long size = other.host().disk().sizeBytes("ledger/log");
+    trustDisksAndLoseTheThird();
+    third.host().disk().wipe();
+    scene.world.network().heal();
+    other
+        .host()
+        .start(env -> {
+          try (Disk.Editor log = env.disk().edit("ledger/log")) {
+            switch (harm) {
+              case "middle" -> log.write(nextRecord + 12, List.of(new byte[] {1, 2, 3, 4}));
+              case "end", "end of a first run" ->
+                  log.write(size - 4, List.of(new byte[] {1, 2, 3, 4}));
+              default -> log.truncate(nextRecord);
+            }
+            log.sync();
+          }
+        });
+    other.host().crash();
+    assertFalse(scene.world.runUntil(leader::serves, 30 * SECONDS));
+    scene.rig.cluster().release(third);
+    for (int start = 0; start < 2; start++) {
+      scene.world.runFor(30 * SECONDS);
+      assertTrue(other.waitsWith("a majority, have lost their logs"));
+      assertFalse(leader.serves());
+      other.host().reboot();
+    }
   }
 
   @Test

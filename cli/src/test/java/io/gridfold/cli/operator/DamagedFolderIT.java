@@ -132,21 +132,21 @@ class DamagedFolderIT {
 
   /**
    * A node that stops may leave a last record that {@code reach} does not count yet. That one was
-   * never acknowledged, so it may lawfully be torn. The two files have a record for each sync.
+   * never acknowledged, so it may lawfully be torn. For each sync, {@code reach} has a header of 8
+   * bytes, the log's last index and its length.
    */
   private static void dropUncountedRecords(Path log) throws IOException {
-    var records = ByteBuffer.wrap(Files.readAllBytes(log));
     var reaches = ByteBuffer.wrap(Files.readAllBytes(log.resolveSibling("reach")));
     long reached = -1;
-    int counted = 0;
-    for (int end = 0, at = 0; end < records.limit() && at + 16 <= reaches.limit(); at += 16) {
-      end += 8 + records.getInt(end);
+    long counted = 0;
+    for (int at = 0; at + 24 <= reaches.limit(); at += 24) {
+      assertEquals(16, reaches.getInt(at));
       if (reaches.getLong(at + 8) > reached) {
         reached = reaches.getLong(at + 8);
-        counted = end;
+        counted = reaches.getLong(at + 16);
       }
     }
-    Files.write(log, Arrays.copyOf(records.array(), counted));
+    Files.write(log, Arrays.copyOf(Files.readAllBytes(log), (int) counted));
   }
 
   /** It reads only names, since a running node deletes files meanwhile. */

@@ -84,7 +84,7 @@ final class Cluster {
     List<NodeId> given = founders.contains(host.id()) ? founders : List.of();
     var options =
         new Consensus.Options(
-            host.id(), given, ELECTION_NANOS, snapshotEvery, absent, true, Long.MAX_VALUE);
+            host.id(), given, ELECTION_NANOS, snapshotEvery, absent, true, Long.MAX_VALUE, false);
     host.start(env -> {
       tape.consensus =
           fenced ? FencedRaft.start(env, options, tape) : startBare(env, options, tape);
