@@ -2,11 +2,16 @@ package io.gridfold.cli.binary;
 
 import static io.gridfold.input.text.BadInputException.printable;
 
+import io.gridfold.cli.binary.Shape.Choice;
 import io.gridfold.input.text.BadInputException;
 import java.io.EOFException;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
@@ -20,7 +25,7 @@ import tools.jackson.core.JsonGenerator;
  * Walks an Avro record by its writer's schema. Avro's own readers make room for whatever a record
  * claims, and nest as deep as it likes. One thread uses it.
  */
-final class AvroDecoder {
+final class AvroDecoder implements Decoder {
   /** Nulls and empty records take no bytes, so a short record may hold this many more values. */
   private static final int FREE_VALUES = 10_000;
 
@@ -28,14 +33,24 @@ final class AvroDecoder {
   private record Member(String name, Place place, Schema schema) {}
 
   private final Place whole;
+  private final BiFunction<byte[], Origin, Shape.OfAvro> schemas;
+  private final int from;
+  private final AvroBranches branches = new AvroBranches();
   private final IdentityHashMap<Place, IdentityHashMap<Schema, List<Member>>> members =
       new IdentityHashMap<>();
   private BinaryDecoder in = DecoderFactory.get().binaryDecoder(new byte[0], null);
   private long itemsLeft;
   private long valuesLeft;
+  private List<Part> parts = List.of();
 
-  AvroDecoder(Place whole) {
+  /** Says of each row in turn whether it is written. Null if all are. */
+  private @Nullable Iterator<Boolean> wantedRows;
+
+  /** Takes what finds a record's schema, and how many of its bytes come before its values. */
+  AvroDecoder(Place whole, BiFunction<byte[], Origin, Shape.OfAvro> schemas, int from) {
     this.whole = whole;
+    this.schemas = schemas;
+    this.from = from;
   }
 
   /** The last of some schemas, each of which may name those before it. */
@@ -52,8 +67,39 @@ final class AvroDecoder {
     }
   }
 
-  /** See {@link Decoder#write}. */
-  void write(Schema schema, byte[] bytes, int from, JsonGenerator out) {
+  @Override
+  public Shape write(byte[] record, Origin origin, JsonGenerator out) {
+    Shape.OfAvro shape = schemas.apply(record, origin);
+    write(shape.schema(), record, null, out);
+    List<Set<Choice>> rows = List.copyOf(branches.ofRows());
+    Set<Choice> first = rows.isEmpty() ? Set.of() : rows.getFirst();
+    parts =
+        Collections.frequency(rows, first) == rows.size()
+            ? List.of()
+            : rows.stream()
+                .distinct()
+                .map(kind ->
+                    new Part(
+                        branches.shape(shape, kind),
+                        to ->
+                            write(
+                                shape.schema(),
+                                record,
+                                rows.stream().map(kind::equals).iterator(),
+                                to)))
+                .toList();
+    return branches.shape(shape, parts.isEmpty() ? first : Set.of());
+  }
+
+  @Override
+  public List<Part> parts() {
+    return parts;
+  }
+
+  private void write(
+      Schema schema, byte[] bytes, @Nullable Iterator<Boolean> rows, JsonGenerator out) {
+    wantedRows = rows;
+    branches.beginRecord();
     in = DecoderFactory.get().binaryDecoder(bytes, from, bytes.length - from, in);
     itemsLeft = (long) bytes.length + FREE_VALUES;
     valuesLeft = (long) bytes.length * Decoder.MOST_DEPTH + FREE_VALUES;
@@ -73,6 +119,9 @@ final class AvroDecoder {
   private void walk(Schema declared, Place place, int depth, @Nullable JsonGenerator out)
       throws IOException {
     Schema schema = branch(declared);
+    if (out != null && declared.isUnion() && place.isRead && place.fields == 0) {
+      branches.take(declared, schema);
+    }
     switch (schema.getType()) {
       case RECORD -> walkRecord(schema, place, depth + 1, out);
       case ARRAY -> walkArray(schema.getElementType(), place, depth + 1, out);
@@ -140,7 +189,7 @@ final class AvroDecoder {
               String name =
                   Stream.concat(
                           Stream.of(field.name()),
-                          field.aliases().stream().filter(alias -> record.getField(alias) == null))
+                          field.aliases().stream().filter(alias -> isFree(alias, record, place)))
                       .filter(one -> place.inside(one).isRead)
                       .findFirst()
                       .orElse(field.name());
@@ -149,6 +198,14 @@ final class AvroDecoder {
             .toList();
     known.put(record, all);
     return all;
+  }
+
+  /** An alias counts only for what no field of the record holds by its own name. */
+  private static boolean isFree(String alias, Schema record, Place place) {
+    return record.getFields().stream()
+        .map(Schema.Field::name)
+        .noneMatch(own ->
+            own.equalsIgnoreCase(alias) || place.inside(own).competesWith(place.inside(alias)));
   }
 
   private void walkMember(String name, Place place, Schema declared, int depth, JsonGenerator out)
@@ -182,7 +239,13 @@ final class AvroDecoder {
     for (long count = in.readArrayStart(); count > 0; count = in.arrayNext()) {
       claim(count);
       for (long at = 0; at < count; at++) {
-        walk(element, out == null ? place : place.element(index++), depth, out);
+        if (out != null && place.eachElement instanceof Place row) {
+          branches.beginRow();
+          walk(element, row, depth, wantedRows == null || wantedRows.next() ? out : null);
+          branches.endRow();
+        } else {
+          walk(element, out == null ? place : place.element(index++), depth, out);
+        }
       }
     }
     if (out != null) {

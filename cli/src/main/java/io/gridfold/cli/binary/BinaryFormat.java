@@ -44,15 +44,7 @@ public final class BinaryFormat {
     } catch (BadInputException e) {
       throw new IOException(schemaFile + ": " + e.reason(), e);
     }
-    return new BinaryFormat(
-        shape,
-        whole -> {
-          var avro = new AvroDecoder(whole);
-          return (record, _, out) -> {
-            avro.write(shape.schema(), record, 0, out);
-            return shape;
-          };
-        });
+    return new BinaryFormat(shape, whole -> new AvroDecoder(whole, (_, _) -> shape, 0));
   }
 
   /** Records that begin with the id of their schema. */
@@ -60,13 +52,11 @@ public final class BinaryFormat {
     return new BinaryFormat(
         null,
         whole -> {
-          var avro = new AvroDecoder(whole);
           SchemaRegistry.Lookup schemas = registry.lookup();
-          return (record, origin, out) -> {
-            Shape.OfAvro shape = schemas.of(SchemaRegistry.id(record), origin);
-            avro.write(shape.schema(), record, SchemaRegistry.PREFIX_BYTES, out);
-            return shape;
-          };
+          return new AvroDecoder(
+              whole,
+              (record, origin) -> schemas.of(SchemaRegistry.id(record), origin),
+              SchemaRegistry.PREFIX_BYTES);
         });
   }
 

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -42,6 +43,7 @@ public final class BinaryInput {
    * SoundRecordException} if something else stands in the way.
    */
   public Parsed parse(byte[] record, Origin origin, long nowMillis) {
+    values.beginRecord();
     String doubt = decoder.doubt(record);
     if (doubt == null) {
       return read(record, origin, nowMillis);
@@ -59,12 +61,27 @@ public final class BinaryInput {
   private Parsed read(byte[] record, Origin origin, long nowMillis) {
     text.reset();
     Shape schema = spell(record, origin, text);
+    if (decoder.parts().stream().noneMatch(part -> values.lacksAny(part.shape()))) {
+      return judgeText(schema, nowMillis);
+    }
+    var parts = new ArrayList<Parsed>();
+    for (Decoder.Part part : decoder.parts()) {
+      text.reset();
+      try (var out = JSON.createGenerator(ObjectWriteContext.empty(), text)) {
+        part.writer().accept(out);
+      }
+      parts.add(judgeText(part.shape(), nowMillis));
+    }
+    return Parsed.join(parts);
+  }
+
+  private Parsed judgeText(Shape schema, long nowMillis) {
     byte[] json = text.toByteArray();
     InputFormat format = json[0] == '[' ? InputFormat.JSON : format();
     return values.judge(schema, Input.parse(format, options, json, nowMillis));
   }
 
-  /** Whether a record's schema has had a field for the value of the dataset at some place. */
+  /** Whether the last record's schema has a field for the value of the dataset at some place. */
   public boolean hasMetValueField(int share) {
     return values.declares(share);
   }

@@ -2,6 +2,8 @@ package io.gridfold.cli.binary;
 
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.InputLimits;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -10,10 +12,18 @@ interface Decoder {
   int MOST_DEPTH = InputLimits.MAX_JSON_DEPTH;
 
   /**
-   * Gives the shape of the record's schema, which is the same object for each of its records.
-   * Throws {@link BadInputException} unless the bytes are exactly one record.
+   * Gives the shape of the record's schema, which is the same object for all that are alike. Throws
+   * {@link BadInputException} unless the bytes are exactly one record.
    */
   Shape write(byte[] record, Origin origin, JsonGenerator out);
+
+  /** A record with only its rows of one kind. */
+  record Part(Shape shape, Consumer<JsonGenerator> writer) {}
+
+  /** Those of the record that was written last, if its rows have different shapes. */
+  default List<Part> parts() {
+    return List.of();
+  }
 
   /** Why a record may be of another type than it would be read as, if so. */
   default @Nullable String doubt(byte[] record) {

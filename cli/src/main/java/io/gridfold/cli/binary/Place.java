@@ -8,6 +8,7 @@ import io.gridfold.input.row.Missing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +104,12 @@ final class Place {
 
   Place element(long index) {
     return eachElement != null ? eachElement : isRead ? inside(Long.toString(index)) : this;
+  }
+
+  /** Whether both could hold the same field of some dataset. */
+  boolean competesWith(Place other) {
+    return IntStream.range(0, Math.min(keys.size(), other.keys.size()))
+        .anyMatch(at -> (keys.get(at).match().fields() & other.keys.get(at).match().fields()) != 0);
   }
 
   boolean holds(Field field) {

@@ -50,6 +50,7 @@ final class SchemaRegistry {
   final class Lookup {
     private final Map<Id, RuntimeException> faults = new HashMap<>();
     private final long madeMillis = System.currentTimeMillis();
+    private final long leastWaitMillis = madeMillis < impatientUntilMillis ? 0 : lagMillis / 10;
 
     /**
      * Waits while the registry is down, or may be behind. Throws {@link BadInputException} if the
@@ -71,6 +72,9 @@ final class SchemaRegistry {
         } catch (SoundRecordException e) {
           faults.put(id, new SoundRecordException(start + e.reason()));
         }
+        if (leastWaitMillis > 0 && !givenUp.contains(id)) {
+          impatientUntilMillis = System.currentTimeMillis() + lagMillis;
+        }
         if (givenUp.size() < MOST_GIVEN_UP) {
           givenUp.add(id);
         }
@@ -82,7 +86,7 @@ final class SchemaRegistry {
     private long untilMillis(Origin origin) {
       return Math.clamp(
           Math.min(origin.sentMillis(), madeMillis) + lagMillis,
-          madeMillis + lagMillis / 10,
+          madeMillis + leastWaitMillis,
           madeMillis + lagMillis);
     }
   }
@@ -93,6 +97,9 @@ final class SchemaRegistry {
 
   /** It has waited for these in vain, so it asks for them only once in each lookup. */
   private final Set<Id> givenUp = new HashSet<>();
+
+  /** After a wait in vain, old records get none for a while, or junk would cost every batch one. */
+  private long impatientUntilMillis;
 
   SchemaRegistry(RegistryCalls calls, Duration mostLag) {
     this.calls = calls;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +22,10 @@ final class SchemaValues {
    * What one schema lacks.
    *
    * @param causes for each dataset, null if its value has a field
+   * @param declared the datasets whose value it names itself
    * @param isReading whether it has a sensor, a time and a position, unlike another kind of event
    */
-  private record Lacks(List<@Nullable String> causes, boolean isReading) {}
-
-  private static final Lacks NONE = new Lacks(List.of(), true);
+  private record Lacks(List<@Nullable String> causes, BitSet declared, boolean isReading) {}
 
   private final InputOptions options;
   private final List<InputOptions> datasets;
@@ -39,16 +39,29 @@ final class SchemaValues {
     datasets = options.all();
   }
 
-  /** Whether a schema so far has had a field for the value of the dataset at some place. */
+  void beginRecord() {
+    declared.clear();
+  }
+
+  /** Whether this record's schema has a field for the value of the dataset at some place. */
   boolean declares(int share) {
     return declared.get(share);
+  }
+
+  boolean lacksAny(Shape schema) {
+    return options.missing != Missing.FAIL
+        && known.computeIfAbsent(schema, this::of).causes.stream().anyMatch(Objects::nonNull);
   }
 
   /** The record keeps the readings that it has for the other datasets. */
   Parsed judge(Shape schema, Parsed record) {
     // Under the default rule, a row without its value is bad anyway.
-    Lacks lacks = options.missing == Missing.FAIL ? NONE : known.computeIfAbsent(schema, this::of);
-    if (lacks.causes.isEmpty() || record.goodRows() == 0) {
+    if (options.missing == Missing.FAIL) {
+      return record;
+    }
+    Lacks lacks = known.computeIfAbsent(schema, this::of);
+    declared.or(lacks.declared);
+    if (record.goodRows() == 0) {
       return record;
     }
     var shares = new ArrayList<>(record.shares());
@@ -67,20 +80,23 @@ final class SchemaValues {
         }
       }
     }
-    return new Parsed(shares, rejected, errors, record.passedOver(), record.hasColumns());
+    return new Parsed(
+        shares,
+        rejected,
+        errors,
+        record.passedOver(),
+        !lacks.declared.isEmpty(),
+        record.valuelessKeys());
   }
 
   private Lacks of(Shape schema) {
     var causes = new ArrayList<@Nullable String>();
-    boolean lacksOne = false;
+    var named = new BitSet();
     for (InputOptions own : datasets) {
       var wanted = new WantedNames(own);
-      if (wanted.hasValueField(schema)) {
-        declared.set(causes.size());
-      }
+      named.set(causes.size(), wanted.hasValueField(schema));
       causes.add(wanted.lackOfValue(schema));
-      lacksOne |= causes.getLast() != null;
     }
-    return lacksOne ? new Lacks(causes, new WantedNames(options).hasAllButValue(schema)) : NONE;
+    return new Lacks(causes, named, new WantedNames(options).hasAllButValue(schema));
   }
 }

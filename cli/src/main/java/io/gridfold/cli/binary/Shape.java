@@ -2,7 +2,9 @@ package io.gridfold.cli.binary;
 
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 
@@ -38,8 +40,18 @@ interface Shape {
     return false;
   }
 
-  /** A union has all that its branches have, and a field goes by its aliases too. */
-  record OfAvro(Schema schema) implements Shape {
+  /** The branch that a value of a union has. */
+  record Choice(Schema union, Schema branch) {}
+
+  /**
+   * A union has what its chosen branches have, or all if none is chosen. A field goes by its
+   * aliases too.
+   */
+  record OfAvro(Schema schema, Set<Choice> choices) implements Shape {
+    OfAvro(Schema schema) {
+      this(schema, Set.of());
+    }
+
     @Override
     public Stream<Map.Entry<String, Shape>> members() {
       return branches(Schema.Type.RECORD)
@@ -47,12 +59,12 @@ interface Shape {
           .flatMap(record -> record.getFields().stream())
           .flatMap(field ->
               Stream.concat(Stream.of(field.name()), field.aliases().stream())
-                  .map(name -> Map.entry(name, new OfAvro(field.schema()))));
+                  .map(name -> Map.entry(name, new OfAvro(field.schema(), choices))));
     }
 
     @Override
     public Stream<Shape> elements() {
-      return branches(Schema.Type.ARRAY).map(array -> new OfAvro(array.getElementType()));
+      return branches(Schema.Type.ARRAY).map(array -> new OfAvro(array.getElementType(), choices));
     }
 
     @Override
@@ -61,8 +73,10 @@ interface Shape {
     }
 
     private Stream<Schema> branches(Schema.Type type) {
-      return (schema.isUnion() ? schema.getTypes().stream() : Stream.of(schema))
-          .filter(branch -> branch.getType() == type);
+      List<Schema> all = schema.isUnion() ? schema.getTypes() : List.of(schema);
+      List<Schema> chosen =
+          all.stream().filter(one -> choices.contains(new Choice(schema, one))).toList();
+      return (chosen.isEmpty() ? all : chosen).stream().filter(branch -> branch.getType() == type);
     }
   }
 

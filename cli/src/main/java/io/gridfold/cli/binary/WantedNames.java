@@ -53,14 +53,15 @@ final class WantedNames {
     }
   }
 
-  /** Whether the shape itself names that value. A map's keys may be any. */
+  /** Whether the shape itself names that value. A map's keys and an array's length may be any. */
   boolean hasValueField(Shape record) {
     if (lackOfValue(record) != null) {
       return false;
     }
     List<Shape> rows = rowsOf(record);
     return names.isGiven(Field.VALUE)
-        ? !follow(rows, names.wanted(Field.VALUE)).contains(Shape.ANYTHING)
+        ? keysOf(names.wanted(Field.VALUE)).stream().noneMatch(WantedNames::isIndex)
+            && !follow(rows, names.wanted(Field.VALUE)).contains(Shape.ANYTHING)
         : hasMemberFor(rows, Field.VALUE);
   }
 
@@ -113,12 +114,12 @@ final class WantedNames {
   /** What lies at the end of a path. Inside a map, anything may. */
   private static List<Shape> follow(List<Shape> start, String path) {
     List<Shape> at = start;
-    for (String key : path.strip().split("\\.", -1)) {
+    for (String key : keysOf(path)) {
       if (at.stream().anyMatch(Shape::hasAnyKey)) {
         return List.of(Shape.ANYTHING);
       }
       List<Shape> next =
-          key.matches("[0-9]+")
+          isIndex(key)
               ? at.stream().flatMap(Shape::elements).toList()
               : members(at)
                   .filter(member -> member.getKey().equalsIgnoreCase(key))
@@ -135,6 +136,14 @@ final class WantedNames {
       at = next;
     }
     return at;
+  }
+
+  private static List<String> keysOf(String path) {
+    return List.of(path.strip().split("\\.", -1));
+  }
+
+  private static boolean isIndex(String key) {
+    return key.matches("[0-9]+");
   }
 
   private static String there(List<Shape> shapes) {

@@ -68,7 +68,7 @@ final class BadRecordRatio {
    * Counts a record that {@code missing=skip} has passed over. Once some record has had a value, it
    * is as sound as that one.
    *
-   * @param isAllowed whether the feed may lack all its values
+   * @param isAllowed whether a value's field is there to be empty, or the feed may lack all
    */
   void valueless(boolean isAllowed) {
     valueless++;

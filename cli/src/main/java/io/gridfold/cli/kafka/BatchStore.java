@@ -34,13 +34,19 @@ record BatchStore(Holdings holdings, RecordForm form, List<RecordWriter> writers
         form.datasets().stream().map(name -> new RecordWriter(cluster, name)).toList());
   }
 
-  /** Reads records only to see which values they have. */
+  /** Reads the records that may give false zeros, only to see which values they have. */
   void preview(List<ConsumerRecord<byte[], byte[]>> records) {
-    holdings.targets().forEach(Target::refresh);
-    RecordReader reader = form.reader(holdings.targets(), true);
+    SeenValues seen = holdings.values();
+    RecordReader reader = null;
     long nowMillis = System.currentTimeMillis();
-    for (int at = 0; at < records.size() && holdings.values().mayGiveFalseZeros(); at++) {
-      holdings.values().add(read(reader, records.get(at), nowMillis), reader);
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (seen.mayGiveFalseZeros(record.topic())) {
+        if (reader == null) {
+          holdings.targets().forEach(Target::refresh);
+          reader = form.reader(holdings.targets(), true);
+        }
+        seen.add(record.topic(), read(reader, record, nowMillis), reader);
+      }
     }
   }
 
@@ -53,6 +59,7 @@ record BatchStore(Holdings holdings, RecordForm form, List<RecordWriter> writers
     targets.forEach(Target::refresh);
     for (boolean offers = true, isFirst = true; ; isFirst = false) {
       List<Declaration> declared = targets.stream().map(Target::declaration).toList();
+      holdings.history().begin();
       try {
         Stored stored = store(records, declared, form.reader(targets, offers), isFirst);
         boolean madeOne = false;
@@ -71,8 +78,9 @@ record BatchStore(Holdings holdings, RecordForm form, List<RecordWriter> writers
           offers = false;
         } else if (!madeOne) {
           requireJudged(stored, declared);
-          holdings.history().advance();
-          return stored;
+          if (holdings.history().advance()) {
+            return stored;
+          }
         }
       } catch (GridfoldException refusal) {
         writers.forEach(RecordWriter::abandon);
@@ -107,7 +115,7 @@ record BatchStore(Holdings holdings, RecordForm form, List<RecordWriter> writers
     for (ConsumerRecord<byte[], byte[]> record : records) {
       Parsed read = read(reader, record, nowMillis);
       if (isFirst) {
-        holdings.values().add(read, reader);
+        holdings.values().add(record.topic(), read, reader);
       }
       if (form.keys() instanceof KeySensor keys) {
         read = keys.give(record.key(), read);

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -43,7 +44,7 @@ record Group(String name, String dataset, String cluster) {
   }
 
   /** It has {@link Position#owedFrom} until the position has reached that. */
-  OffsetAndMetadata mark(Position position, Holdings holdings) {
+  OffsetAndMetadata mark(String topicName, Position position, Holdings holdings) {
     String topic = (position.isStart() ? "start of topic " : "topic ") + position.topicId();
     LogOffset from = position.owedFrom();
     String epoch = from.epoch().map(number -> "epoch " + number + " and ").orElse("");
@@ -57,7 +58,9 @@ record Group(String name, String dataset, String cluster) {
     // An ingest of 0.6.0 takes these for part of the owner, and so refuses what it cannot check.
     String rest =
         (holdings.history().reached() instanceof String moment ? " as of " + moment : "")
-            + (holdings.values().proof() instanceof String proof ? " with values " + proof : "");
+            + (holdings.values().proof(topicName) instanceof String proof
+                ? " with values " + proof
+                : "");
     return new OffsetAndMetadata(
         position.offset(), position.epoch(), topic + owed + id + owner() + rest);
   }
@@ -86,10 +89,12 @@ record Group(String name, String dataset, String cluster) {
         owedFrom);
   }
 
-  void requireOwn(Collection<OffsetAndMetadata> committed, Holdings holdings) throws IOException {
+  void requireOwn(Map<TopicPartition, OffsetAndMetadata> committed, Holdings holdings)
+      throws IOException {
     List<Target> targets = holdings.targets();
     var moments = new ArrayList<String>();
-    for (OffsetAndMetadata offset : committed) {
+    for (var entry : committed.entrySet()) {
+      OffsetAndMetadata offset = entry.getValue();
       String found = parse(offset).group("owner");
       if (found.startsWith(OWNER_START) && !found.equals(owner())) {
         throw new IOException(
@@ -108,7 +113,7 @@ record Group(String name, String dataset, String cluster) {
         moments.add(moment);
       }
       if (parse(offset).group("values") instanceof String proof) {
-        holdings.values().trust(proof);
+        holdings.values().trust(entry.getKey().topic(), proof);
       }
     }
     holdings.history().require(moments, name);

@@ -160,8 +160,8 @@ final class GroupOffsets {
   /** Says whether it succeeded. */
   boolean commit(Consumer<?, ?> consumer, Map<TopicPartition, Position> positions) {
     var marked = new HashMap<TopicPartition, OffsetAndMetadata>();
-    positions.forEach(
-        (partition, position) -> marked.put(partition, group.mark(position, holdings)));
+    positions.forEach((partition, position) ->
+        marked.put(partition, group.mark(partition.topic(), position, holdings)));
     try {
       consumer.commitSync(marked, BROKER_TIMEOUT);
     } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
@@ -177,7 +177,7 @@ final class GroupOffsets {
     refreshes++;
     ids = answer.ids;
     Map<TopicPartition, OffsetAndMetadata> found = answer.found;
-    group.requireOwn(found.values(), holdings);
+    group.requireOwn(found, holdings);
     unnamed.clear();
     committed = new HashMap<>();
     found.forEach((partition, offset) -> {

@@ -39,8 +39,20 @@ final class History {
     return reached;
   }
 
-  /** Call it once rows are acknowledged. It fails if the cluster has lost the earlier ones. */
-  void advance() {
+  /** Call it before rows are written. */
+  void begin() {
+    if (reached == null) {
+      var _ = advance();
+    }
+  }
+
+  /**
+   * Call it once rows are acknowledged. It fails if the cluster has lost the earlier ones, and says
+   * whether it surely has these: under another writer, its folders may have been put back amid
+   * them.
+   */
+  boolean advance() {
+    String before = reached;
     String now = ask(reached);
     if (LOST.equals(now)) {
       throw new IllegalStateException(
@@ -52,6 +64,7 @@ final class History {
       reached = now;
       found.put(writer(now), cut(now));
     }
+    return before == null || now == null || writer(before).equals(writer(now));
   }
 
   /** Fails unless the cluster has the moments that a group's offsets name. */
@@ -77,7 +90,7 @@ final class History {
     }
     found.putAll(last);
     if (!last.isEmpty()) {
-      advance();
+      var _ = advance();
     }
   }
 

@@ -47,7 +47,7 @@ record RecordReader(InputOptions options, @Nullable BinaryInput binary) {
         "the record has no reading, only lines that --skip covers or that look like titles or comments");
   }
 
-  /** Whether a record's schema has had a field for the value of the dataset at some place. */
+  /** Whether the last record's schema has a field for the value of the dataset at some place. */
   boolean hasMetValueField(int share) {
     return binary != null && binary.hasMetValueField(share);
   }
@@ -125,7 +125,7 @@ record RecordReader(InputOptions options, @Nullable BinaryInput binary) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Parsed(Parsed.join(above).shares(), 1, List.of(fault), 0, false);
+    return new Parsed(Parsed.join(above).shares(), 1, List.of(fault), 0, false, 0);
   }
 
   /** If not, the record is one object printed over several lines, or that line is broken. */

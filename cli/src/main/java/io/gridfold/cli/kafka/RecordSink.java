@@ -4,6 +4,7 @@ import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.cli.data.Uploader;
 import io.gridfold.cli.data.ValueCounts;
+import io.gridfold.input.row.Field;
 import io.gridfold.input.row.Parsed;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,6 +27,10 @@ final class RecordSink {
 
   /** The records that wait for a first value may fill this share of the heap. */
   private static final int HEAP_PER_HELD = 8;
+
+  private static final String UNREAD =
+      "the record has none of the keys that are read. If it is meant to have no reading, name every"
+          + " dataset in --may-lack";
 
   private final BatchStore store;
   private final SeenValues seen;
@@ -86,11 +91,9 @@ final class RecordSink {
   void flush() throws IOException {
     long added = batchBytes;
     batchBytes = 0;
-    if (seen.mayGiveFalseZeros() && heldRecords < unread.size()) {
-      store.preview(unread.subList(heldRecords, unread.size()));
-    }
+    store.preview(unread.subList(heldRecords, unread.size()));
     // A misspelt name would give zeros, which no later run could correct.
-    if (seen.mayGiveFalseZeros() && seen.doubtedRecords() > 0) {
+    if (seen.storesZeros && seen.doubtedRecords() > 0) {
       if (heldRecords == 0 && !unread.isEmpty()) {
         Progress.say("nothing is stored until a record has a value for " + seen.doubted());
       }
@@ -200,21 +203,27 @@ final class RecordSink {
         badRatio.good();
       }
     }
+    boolean isUnread = false;
     if (badRows == 0 && goodRows == 0 && parsed.goodRows() > 0) {
-      badRatio.valueless(store.form().mayLack().size() == parsed.shares().size());
+      boolean isAllowed =
+          parsed.hasColumns()
+              || (parsed.valuelessKeys() & Field.VALUE.bit()) != 0
+              || store.form().mayLack().size() == parsed.shares().size();
+      isUnread = !isAllowed && parsed.valuelessKeys() == 0;
+      badRatio.valueless(isAllowed);
       if (badRatio.hasJustLostValues()) {
         Progress.say(
             "warning: the latest records have no value, so none is committed until one has");
       }
     }
     // An event of another kind has no bad row, but is kept too.
-    if (parsed.errors().isEmpty() && refusals.isEmpty()) {
+    if (parsed.errors().isEmpty() && refusals.isEmpty() && !isUnread) {
       return;
     }
     String cause =
         ReadOptions.withFlags(
                 parsed.errors().isEmpty()
-                    ? refusals.getFirst()
+                    ? (isUnread ? UNREAD : refusals.getFirst())
                     : parsed.errors().getFirst().message())
             // The option would take the first reading of each record that has no title.
             .replace(

@@ -8,85 +8,139 @@ import io.gridfold.input.row.Missing;
 import io.gridfold.input.row.Parsed;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which datasets' values have been seen under their names, in a record or in a schema. Until then a
  * missing value may as well be a misspelt name. A group's offsets remember it, so a feed whose
- * value is rare waits only once. One thread uses it.
+ * value is rare waits only once. A name that works in one topic does not vouch for another. One
+ * thread uses it.
  */
 final class SeenValues {
-  private final List<String> datasets;
-  private final boolean storesZeros;
-  private final @Nullable String digest;
-  private final BitSet unseen = new BitSet();
+  private final class Topic {
+    final BitSet unseen = (BitSet) awaited.clone();
 
-  /** For each dataset, the good records that had no value for it while it was unseen. */
-  private final long[] valueless;
+    /** Its good records while some value was unseen. */
+    long records;
+
+    boolean hasHadValue;
+
+    /** Under {@code skip} each topic may feed only some of the datasets. */
+    IntStream doubted() {
+      return unseen.stream().filter(at -> storesZeros || !hasHadValue || !seenInAny.get(at));
+    }
+
+    boolean isDoubted() {
+      return doubted().findAny().isPresent();
+    }
+  }
+
+  final boolean storesZeros;
+  private final List<String> datasets;
+  private final @Nullable String digest;
+  private final BitSet awaited = new BitSet();
+  private final BitSet seenInAny = new BitSet();
+  private final Map<String, Topic> topics = new HashMap<>();
+  private boolean hasMetProof;
 
   /** It does not wait for the values of the datasets that a feed may lack. */
   SeenValues(InputOptions options, Set<String> mayLack) {
     datasets = options.all().stream().map(own -> own.dataset).toList();
     storesZeros = options.missing == Missing.ZERO;
-    valueless = new long[datasets.size()];
     var names = new StringBuilder(String.valueOf(options.rows));
     for (int at = 0; at < datasets.size(); at++) {
       if (options.missing != Missing.FAIL && !mayLack.contains(datasets.get(at))) {
-        unseen.set(at);
+        awaited.set(at);
         names.append('\n').append(at).append(options.all().get(at).names.wanted(Field.VALUE));
       }
     }
     digest =
-        unseen.isEmpty()
+        awaited.isEmpty()
             ? null
             : UUID.nameUUIDFromBytes(names.toString().getBytes(UTF_8)).toString().substring(24);
   }
 
-  void add(Parsed record, RecordReader reader) {
-    for (int at = unseen.nextSetBit(0); at >= 0; at = unseen.nextSetBit(at + 1)) {
+  private Topic topic(String name) {
+    return topics.computeIfAbsent(name, _ -> new Topic());
+  }
+
+  void add(String topicName, Parsed record, RecordReader reader) {
+    Topic topic = topic(topicName);
+    if (topic.unseen.isEmpty()) {
+      return;
+    }
+    topic.records += record.goodRows() > 0 ? 1 : 0;
+    for (int at = 0; at < datasets.size(); at++) {
       if (record.shares().get(at).values() > 0 || reader.hasMetValueField(at)) {
-        unseen.clear(at);
-      } else if (record.goodRows() > 0) {
-        valueless[at]++;
+        topic.unseen.clear(at);
+        topic.hasHadValue = true;
+        seenInAny.set(at);
       }
     }
   }
 
-  /** Stands for the names in an offset's mark, once all have been seen. */
-  @Nullable String proof() {
-    return unseen.isEmpty() ? digest : null;
+  /** Stands for the names in the marks of a topic's offsets, once none is in doubt. */
+  @Nullable String proof(String topic) {
+    return topic(topic).isDoubted() ? null : digest;
   }
 
   /** Takes the {@link #proof} of this run or another, which may have had other names. */
-  void trust(String proof) {
+  void trust(String topic, String proof) {
+    hasMetProof = true;
     if (proof.equals(digest)) {
-      unseen.clear();
+      topic(topic).unseen.clear();
+      seenInAny.or(awaited);
     }
   }
 
-  /** Whether records must be looked at before they are stored, since they may give false zeros. */
-  boolean mayGiveFalseZeros() {
-    return storesZeros && !unseen.isEmpty();
+  /** If so, a name that is still in doubt is new to the group, or its topic is. */
+  boolean hasMetProof() {
+    return hasMetProof;
   }
 
-  /** The most records that have lacked one value which is still unseen. */
+  /** Whether a topic's records must be looked at before they are stored. */
+  boolean mayGiveFalseZeros(String topic) {
+    return storesZeros && !topic(topic).unseen.isEmpty();
+  }
+
+  /** The records that have lacked a value which is still in doubt. */
   long doubtedRecords() {
-    return unseen.stream().mapToLong(at -> valueless[at]).max().orElse(0);
+    return topics.values().stream().filter(Topic::isDoubted).mapToLong(one -> one.records).sum();
   }
 
   /** The datasets of those values, as a list. */
+  private String doubtedDatasets() {
+    return topics.values().stream()
+        .filter(one -> one.records > 0)
+        .flatMapToInt(Topic::doubted)
+        .distinct()
+        .sorted()
+        .mapToObj(datasets::get)
+        .collect(Collectors.joining(","));
+  }
+
+  /** The same, with their topics if there are several. */
   String doubted() {
-    return unseen.stream().mapToObj(datasets::get).collect(Collectors.joining(","));
+    return doubtedDatasets()
+        + (topics.size() == 1
+            ? ""
+            : topics.keySet().stream()
+                .filter(name -> topic(name).records > 0 && topic(name).isDoubted())
+                .sorted()
+                .collect(Collectors.joining(",", " in topic ", "")));
   }
 
   IOException failure() {
     return new IOException(
         ("stopped without committing, since no record has had a value for %s. Correct --value and"
                 + " run it again, or give --may-lack %s if %s")
-            .formatted(doubted(), doubted(), storesZeros ? "all are 0" : "they have none"));
+            .formatted(doubted(), doubtedDatasets(), storesZeros ? "all are 0" : "they have none"));
   }
 }

@@ -93,7 +93,8 @@ record Subscription(
 
   private boolean awaitsValue() {
     return sink.holdsRecords()
-        || badRatio.awaitsValue(sink.seen().doubtedRecords(), group.hasRead());
+        || badRatio.awaitsValue(
+            sink.seen().doubtedRecords(), group.hasRead() && !sink.seen().hasMetProof());
   }
 
   private boolean isSettled(boolean hasCaughtUp) {

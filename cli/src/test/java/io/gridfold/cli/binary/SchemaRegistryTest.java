@@ -183,6 +183,16 @@ class SchemaRegistryTest {
     assertEquals(List.of(), notices);
   }
 
+  @Test
+  void junkWithManyIdsDoesNotCostEachBatchAWait() throws IOException {
+    var notices = new ArrayList<String>();
+    BinaryFormat format = format(null, SchemaRegistry.MOST_LAG, notices::add);
+    assertBad("does not know", read(format, CAR, withId(8, named("avro-car"))));
+    notices.clear();
+    assertBad("does not know", read(format, CAR, withId(9, named("avro-car"))));
+    assertEquals(List.of(), notices);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"<html>404 Not Found</html>", "", "{\"message\":\"no Route matched\"}"})
   void aProxys404IsOutwaited(String page) throws IOException {

@@ -5,13 +5,19 @@ import static io.gridfold.cli.binary.Records.read;
 import static io.gridfold.cli.binary.Written.avro;
 import static io.gridfold.cli.binary.Written.message;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.input.row.Destination;
+import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.text.BadInputException;
+import io.gridfold.reading.Tags;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,11 +127,66 @@ class TypedFieldsTest {
     assertEquals(START + "1,2,3", read(format, "", record));
   }
 
+  @Test
+  void anAliasYieldsToAnyOwnNameOfItsFieldInItsDataset() throws IOException {
+    String received =
+        Written.schema(
+                "sensor:string timestamp:long lat:double lon:double value:double received:long")
+            .replace("\"received\"", "\"received\",\"aliases\":[\"time\"]");
+    assertEquals(
+        START + "1,2,3",
+        read(ofSchema(received), "", avro("a", TIME, 1.0, 2.0, 3.0, TIME - 600_000)));
+
+    String renamed =
+        placed("R", "kmh:double soc:double").replace("\"kmh\"", "\"kmh\",\"aliases\":[\"speed\"]");
+    var list =
+        InputOptions.of(Map.of(), List.of(Destination.named("speed"), Destination.named("soc")));
+    assertEquals(
+        2,
+        ofSchema(renamed)
+            .input(list)
+            .parse(avro("a", TIME, 1.0, 2.0, 3.0, 4.0), Origin.NONE, TIME)
+            .readings());
+  }
+
+  @Test
+  void aSchemaDoesNotVouchForAnElementOfAnArray() throws IOException {
+    BinaryInput input =
+        ofAvro("value", "{\"type\":\"array\",\"items\":\"double\"}")
+            .input(Records.options("value=value.1 missing=zero", Tags.NONE));
+    var _ = input.parse(avro("a", TIME, 1.0, 2.0, 1L, 3.0, 0L), Origin.NONE, TIME);
+    assertFalse(input.hasMetValueField(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"zero", "skip"})
+  void aBranchOfAUnionHasOnlyItsOwnFields(String rule) throws IOException {
+    String union = "[" + placed("Car", "speed:double") + "," + placed("Bus", "kmh:double") + "]";
+    String options = "value=speed missing=" + rule;
+    byte[] car = avro(0L, "a", TIME, 1.0, 2.0, 3.0);
+    byte[] bus = avro(1L, "b", TIME, 1.0, 2.0, 4.0);
+    assertEquals(START + "1,2,3", read(ofSchema(union), options, car));
+    assertBad("no field \"speed\"", read(ofSchema(union), options, bus));
+
+    BinaryFormat rows = ofSchema("{\"type\":\"array\",\"items\":" + union + "}");
+    String read = read(rows, options, Records.joined(avro(3L), bus, car, bus, avro(0L)));
+    assertTrue(read.startsWith(START + "1,2,3\nbad: the schema has no field"), read);
+  }
+
+  private static String placed(String name, String more) {
+    return Written.schema("sensor:string time:long lat:double lon:double " + more)
+        .replace("\"R\"", '"' + name + '"');
+  }
+
   /** The five fields, of which one has another type. */
   private BinaryFormat ofAvro(String field, String type) throws IOException {
     String schema =
         Written.schema("sensor:string time:long lat:double lon:double value:double")
             .replaceFirst("(\"" + field + "\",\"type\":)\"\\w+\"", "$1" + type);
+    return ofSchema(schema);
+  }
+
+  private BinaryFormat ofSchema(String schema) throws IOException {
     return BinaryFormat.avro(Files.writeString(dir.resolve("a.avsc"), schema));
   }
 

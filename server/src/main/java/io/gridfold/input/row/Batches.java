@@ -31,6 +31,7 @@ public final class Batches {
   private LongConsumer headerListener = _ -> {};
   private LongConsumer waitListener = _ -> {};
   private int waitingRows;
+  private int valuelessKeys;
   private long handedOn;
   private long rejected;
   private long passedOver;
@@ -93,8 +94,9 @@ public final class Batches {
     }
   }
 
-  /** Takes a row that has no value for any dataset. */
-  void passValueless() {
+  /** Takes a row that has no value for any dataset, and the fields that it has a key for. */
+  void passValueless(int keys) {
+    valuelessKeys |= keys;
     Arrays.setAll(missing, share -> missing[share] + 1);
   }
 
@@ -179,6 +181,7 @@ public final class Batches {
     furtherRows = 0;
     rejected = 0;
     passedOver = 0;
+    valuelessKeys = 0;
     errors.clear();
   }
 
@@ -197,6 +200,7 @@ public final class Batches {
         at ->
             new Parsed.Share(
                 rows[at].build(), zero ? 0 : missing[at], zero ? missing[at] : 0, quantities[at]));
-    return new Parsed(List.of(shares), rejected, List.copyOf(errors), passedOver, hasColumns);
+    return new Parsed(
+        List.of(shares), rejected, List.copyOf(errors), passedOver, hasColumns, valuelessKeys);
   }
 }

@@ -15,10 +15,17 @@ import java.util.stream.Stream;
  * @param errors those of them that are among the input's first {@link #MAX_ERRORS}
  * @param passedOver the lines of CSV that were taken for titles or comments, or that {@code skip=}
  *     covers
- * @param hasColumns whether it is CSV with a header or a row that shows its columns
+ * @param hasColumns whether it is CSV with a header or a row that shows its columns, or has a
+ *     schema that names a value
+ * @param valuelessKeys the mask of the fields that rows with no value at all had a key for
  */
 public record Parsed(
-    List<Share> shares, long rejected, List<BadRow> errors, long passedOver, boolean hasColumns) {
+    List<Share> shares,
+    long rejected,
+    List<BadRow> errors,
+    long passedOver,
+    boolean hasColumns,
+    int valuelessKeys) {
   public static final int MAX_ERRORS = 100;
 
   /** The code of a rejected row that {@link Batches#keepsBadTags} hands on. No tags have it. */
@@ -41,7 +48,7 @@ public record Parsed(
   /** Input for so many datasets that is bad as a whole. */
   public static Parsed bad(int datasets, long rejected, BadRow fault) {
     var none = Collections.nCopies(datasets, new Share(Rows.NONE, 0, 0, Quantity.UNNAMED));
-    return new Parsed(none, rejected, List.of(fault), 0, false);
+    return new Parsed(none, rejected, List.of(fault), 0, false, 0);
   }
 
   /** One batch or more of one input. */
@@ -65,7 +72,8 @@ public record Parsed(
         batches.stream().mapToLong(Parsed::rejected).sum(),
         batches.stream().flatMap(batch -> batch.errors.stream()).toList(),
         batches.stream().mapToLong(Parsed::passedOver).sum(),
-        last.hasColumns);
+        batches.stream().anyMatch(Parsed::hasColumns),
+        batches.stream().mapToInt(Parsed::valuelessKeys).reduce(0, (some, more) -> some | more));
   }
 
   /** Those of its first dataset, which mostly is its only one. */
@@ -75,7 +83,7 @@ public record Parsed(
 
   /** The same input with other shares, such as one of its own. */
   public Parsed with(List<Share> others) {
-    return new Parsed(others, rejected, errors, passedOver, hasColumns);
+    return new Parsed(others, rejected, errors, passedOver, hasColumns, valuelessKeys);
   }
 
   /** Those of each dataset. */
@@ -107,7 +115,7 @@ public record Parsed(
     List<Share> kept = keeping(good);
     long bad = readings() - kept.stream().mapToLong(share -> share.rows.size()).sum();
     List<BadRow> faults = Stream.concat(errors.stream(), Stream.of(new BadRow(0, cause))).toList();
-    return new Parsed(kept, rejected + bad, faults, passedOver, hasColumns);
+    return new Parsed(kept, rejected + bad, faults, passedOver, hasColumns, valuelessKeys);
   }
 
   private List<Share> keeping(RowTest good) {

@@ -485,8 +485,11 @@ public final class RowDraft {
   /** Ends a row whose needed fields have all been set or failed. */
   public void end(long line) {
     if (lacksValues()) {
+      for (int share = 0; share <= further.drafts.length; share++) {
+        held |= ofShare(share).held;
+      }
+      batches.passValueless(held);
       discard();
-      batches.passValueless();
       return;
     }
     boolean badTags = isKeptWithBadTags();
