@@ -18,6 +18,18 @@ A sole member uses the first two options in place of a second clock. Its clock c
 
 Clocks that had all lost the time stamped a pass with 1970, and it was forgotten the moment they were set. It is now dated again then. Doing the same for a stamp in the future was dropped: clocks that all go back for a moment would date it early.
 
+## A late lifting
+
+The 30 days counted from `done`. So an old erasure was forgotten by the entry after its lifting, and a node that took both at once never saw it lifted. That refused liftings that had run, and lost corrections.
+
+| option | for | against |
+| --- | --- | --- |
+| A time of lifting in each erasure | exact | a new field in the ledger, which a node of 0.6.0 would not keep |
+| The leader waits some minutes | nothing stored | No backup sees the lifting, and a longer pause still misses it |
+| **The lifting dates its pass again** | the same entry, in a form that 0.6.0 applies and follows | The pass's other erasures stay as long |
+
+A write must not rest on any such wait, since clocks can jump. So a gateway now knows its rules by the cut of their last change. Comparing the whole object was the first thought, but each step of a pass replaces that, and would send batches back for nothing.
+
 ## Files that cannot be filtered
 
 `recover` filters files by their cut: those from before a drop have erased readings, and later ones only corrections. Two kinds escape that. Files with no manifest have no cut. And for files from before a forgotten erasure, there is no rule.

@@ -279,6 +279,47 @@ final class ErasuresTest {
   }
 
   @Test
+  void anErasureIsRememberedForAMonthAfterItsLifting() {
+    start(1, Scene.oneTile(), 3);
+    erase("rule", CAR);
+    feedUntilDone("rule");
+    for (int daysAhead : List.of(31, 60, 62)) {
+      scene.nodes().forEach(node -> setClock(node, daysAhead));
+      scene.world.runFor(3 * SECONDS);
+      if (daysAhead < 62) {
+        call(node -> node.lift(DATASET, "rule")).resultNow();
+        scene.world.runFor(3 * SECONDS);
+      }
+      assertEquals(daysAhead == 62, erasures().isEmpty());
+    }
+  }
+
+  @Test
+  void aGatewayThatHearsOfALiftingOnlyOnceItIsForgottenDropsNoCorrection() {
+    start(1, Scene.oneTile(), 7);
+    erase("rule", CAR);
+    erase("driver-0", DRIVER);
+    feedUntilDone("driver-0");
+    Member deaf = rig.health().inLedger("none").getFirst();
+    Member leader = rig.health().inLedger("leader").getFirst();
+    scene.world.runFor(SECONDS);
+    scene.swallow(
+        (to, message) -> to.equals(deaf.host()) && message instanceof LedgerMessage.Entries);
+    rig.insist("a lifting", outcome -> feed.lift(leader, "rule", outcome));
+    scene.nodes().forEach(node -> setClock(node, 31));
+    scene.world.runFor(400 * MILLIS);
+    Service service = leader.service().orElseThrow();
+    assertEquals(1, call(_ -> service.datasets()).resultNow().erasures(DATASET).size());
+    var rows = new RowsBuilder(1);
+    rows.add("car1", scene.world.nowMillis(), 1_000, 1_000, 1);
+    var write =
+        deaf.service().orElseThrow().sentAfter(service.adminCut()).write(DATASET, rows.build());
+    scene.world.runFor(50 * MILLIS);
+    scene.swallow((_, _) -> false);
+    assertEquals(0, call(_ -> write).resultNow().erased());
+  }
+
+  @Test
   void anOldErasureIsForgottenWhileAnotherIsPending() {
     start(1, Scene.oneTile(), 3);
     correct();

@@ -103,7 +103,9 @@ final class RecoveredErasuresTest {
                 .forEach(row -> saved.add(ExportSeen.readingOf(page.rows(), row))),
         loss -> losses.add(loss.what()));
     saved.retainAll(all);
-    return salvage.catalog().erasures(ErasedFeed.DATASET).stream().map(Erasure::name).toList();
+    List<Erasure> erasures = salvage.catalog().erasures(ErasedFeed.DATASET);
+    assertTrue(erasures.stream().allMatch(one -> one.dropCut() > 0), "no merge loads the matches");
+    return erasures.stream().map(Erasure::name).toList();
   }
 
   private void assertNamed(String words) {
@@ -169,6 +171,27 @@ final class RecoveredErasuresTest {
     assertEquals(lifts ? List.of("rule") : List.of(), recover("leader"));
     assertEquals(lifts ? others : all, saved);
     assertNamed((lifts ? "lifts" : "begins") + " the erasure rule");
+  }
+
+  @Test
+  void filesFromAfterTheLedgersEndKeepTheirCorrections() throws IOException {
+    start(3);
+    Member node = leader();
+    rig.insist("an erasure", outcome -> feed.erase(node, "rule", CAR, outcome));
+    scene.world.runFor(20 * MILLIS);
+    write(1);
+    copy(node, "old", path -> path);
+    assertEquals(List.of("rule"), recover("old"));
+    assertEquals(others, saved);
+    rig.health().await(() -> feed.isDone("rule"), "it stays pending");
+    rig.insist("a lifting", outcome -> feed.lift(node, "rule", outcome));
+    List<Reading> corrections = all.stream().filter(CAR::matches).toList();
+    rig.insist("a write", outcome -> feed.write(node, corrections, true, outcome));
+    scene.awaitTrim();
+    copy(node, "new", path -> path.matches("(ledger|intake)/.*") ? null : path);
+    recover("old", "new");
+    assertEquals(all, saved);
+    assertNamed("the erasures [rule]");
   }
 
   @Test

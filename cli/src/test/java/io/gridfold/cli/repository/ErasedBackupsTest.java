@@ -239,6 +239,55 @@ class ErasedBackupsTest extends BackupRig {
     assertTrue(said.contains("may hold erased readings of " + NAME), said);
   }
 
+  /** Gives the reading that is left. The cluster still knows the erasure, which is lifted. */
+  private Reading correctAfterABackup(boolean killed) throws IOException {
+    Reading erased = cluster.write(NAME, 1);
+    Reading other = cluster.write(NAME, 1);
+    if (killed) {
+      killBackup(0, "manifests");
+    } else {
+      backUp(0);
+    }
+    String erasure = cluster.erase(NAME, erased.value(), erased.value());
+    cluster.advance(NAME, erasure);
+    cluster.advance(NAME, erasure);
+    return other;
+  }
+
+  private void forgetTheErasure() {
+    cluster.advance(NAME, cluster.catalog().erasures(NAME).getFirst().name());
+    cluster.forgetAnErasure(NAME);
+  }
+
+  @Test
+  void aKilledRunsPartsFromBeforeAForgottenErasureAreFetchedAgain() throws IOException {
+    Reading other = correctAfterABackup(true);
+    forgetTheErasure();
+    backUp(0);
+    assertEquals(Set.of(other), restored(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void anErasureThatIsForgottenDuringABackupFailsIt(boolean killed) throws IOException {
+    Reading other = correctAfterABackup(killed);
+    var streams = new AtomicInteger();
+    beforeStream =
+        _ -> {
+          if (streams.incrementAndGet() == 2) {
+            forgetTheErasure();
+          }
+        };
+    String said = assertThrows(IOException.class, () -> backUp(0)).getMessage();
+    assertTrue(said.contains("has forgotten an erasure"), said);
+    if (killed) {
+      backUp(0);
+      assertEquals(Set.of(other), restored(1));
+    } else {
+      assertRefused("has forgotten an erasure", () -> backUp(0));
+    }
+  }
+
   @Test
   void aDamagedObjectIsNamedAndTheNextRunTriesAgain() throws IOException {
     Reading erased = cluster.write(NAME, 1);

@@ -54,7 +54,8 @@ public final class Erasing implements Policy {
 
   /** Runs a command that has no obstacle. Each entry takes one, and the others are sent again. */
   void command(Draft draft, Dataset dataset, AdminCommand command) {
-    Demand known = draft.map.erasures(dataset.id()).demand(command.tags());
+    Erasures erasures = draft.map.erasures(dataset.id());
+    Demand known = erasures.demand(command.tags());
     boolean lifts = command.kind() == AdminCommand.Kind.LIFT;
     if (!draft.erasures.isEmpty() || (known != null && (!lifts || known.liftedCut() > 0))) {
       return;
@@ -70,7 +71,12 @@ public final class Erasing implements Policy {
                 nowMillis(),
                 nextStream,
                 0);
-    draft.erasures.add(new Edit(dataset.id(), demand));
+    // A lifting starts the month again, so that every node and backup gets to see it.
+    List<Pass> dated =
+        erasures.passOf(demand) instanceof Pass pass
+            ? List.of(pass.datedAtLeast(nowMillis()))
+            : List.of();
+    draft.erasures.add(new Edit(dataset.id(), List.of(demand), dated, List.of(), 0));
     // No batch that the old rules have filtered may count after this entry.
     HorizonMoves.renewStreams(draft);
   }
@@ -175,8 +181,8 @@ public final class Erasing implements Policy {
           && (demand.liftedCut() > 0
               || demand.rule().bounds().untilMillis() <= dataset.horizonMillis())) {
         if (ClusterClock.isUnset(pass.doneAtMillis())) {
-          var dated = new Pass(pass.cut(), pass.dropCut(), pass.doneCut(), clocks.middleMillis());
-          return draft.erasures.add(new Edit(dataset.id(), dated));
+          return draft.erasures.add(
+              new Edit(dataset.id(), pass.datedAtLeast(clocks.middleMillis())));
         }
         names.add(demand.name());
         dropCut = Math.max(dropCut, pass.dropCut());

@@ -306,7 +306,7 @@ public final class ClusterMap {
     }
     change.origins().forEach(origins::add);
     for (Erasures.Edit edit : change.erasures()) {
-      Erasures edited = erasures(edit.dataset()).edited(edit);
+      Erasures edited = erasures(edit.dataset()).edited(edit, changedAt);
       erasures.compute(edit.dataset(), (_, _) -> edited.demands().isEmpty() ? null : edited);
       if (edit.outdatedBelow() > 0) {
         forgottenCuts.merge(edit.dataset(), edit.outdatedBelow(), Math::max);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * and any thread may read it.
  */
 public final class Erasures {
-  public static final Erasures NONE = new Erasures(Map.of(), new TreeMap<>());
+  public static final Erasures NONE = new Erasures(Map.of(), new TreeMap<>(), 0);
 
   /**
    * An erasure that an admin has asked for.
@@ -47,6 +47,8 @@ public final class Erasures {
    * It takes all the demands since the pass before, which is done by then. Replicas that have
    * reached its cut set the matches apart, and all drop them as their step for {@code dropCut}. A
    * cut is 0 until it has been.
+   *
+   * @param doneAtMillis when it was done, or one of its demands was last lifted
    */
   public record Pass(
       @JsonProperty("cut") long cut,
@@ -56,6 +58,10 @@ public final class Erasures {
     /** The cut whose work the nodes must report. An entry edits one dataset, so it is unique. */
     public long stageCut() {
       return Math.max(cut, dropCut);
+    }
+
+    public Pass datedAtLeast(long millis) {
+      return new Pass(cut, dropCut, doneCut, Math.max(doneAtMillis, millis));
     }
   }
 
@@ -71,10 +77,6 @@ public final class Erasures {
       @JsonProperty("passes") List<Pass> passes,
       @JsonProperty("forgotten") List<String> forgotten,
       @JsonProperty("outdatedBelow") long outdatedBelow) {
-    public Edit(int dataset, Demand demand) {
-      this(dataset, List.of(demand), List.of(), List.of(), 0);
-    }
-
     public Edit(int dataset, Pass pass) {
       this(dataset, List.of(), List.of(pass), List.of(), 0);
     }
@@ -82,7 +84,7 @@ public final class Erasures {
 
   private static final long FOR_WRITES = 0;
 
-  /** It differs between two states whose filters for writes differ in any row that counts. */
+  /** When this node took the last change of the demands, so no other rules share it. 0 if none. */
   public final long rulesCut;
 
   /** By name, the oldest first. */
@@ -93,17 +95,13 @@ public final class Erasures {
   /** By the cuts of passes. They are made when first needed. */
   private final Map<Long, ErasureFilter> filters = new ConcurrentHashMap<>();
 
-  private Erasures(Map<String, Demand> demands, NavigableMap<Long, Pass> passes) {
+  private Erasures(Map<String, Demand> demands, NavigableMap<Long, Pass> passes, long rulesCut) {
     this.demands = demands;
     this.passes = passes;
-    rulesCut =
-        demands.values().stream()
-            .mapToLong(one -> Math.max(one.cut, one.liftedCut))
-            .max()
-            .orElse(0);
+    this.rulesCut = rulesCut;
   }
 
-  Erasures edited(Edit edit) {
+  Erasures edited(Edit edit, long editCut) {
     var newDemands = new LinkedHashMap<>(demands);
     var newPasses = new TreeMap<>(passes);
     edit.demands.forEach(demand -> newDemands.put(demand.name, demand));
@@ -115,7 +113,7 @@ public final class Erasures {
             .filter(Objects::nonNull)
             .collect(Collectors.toSet());
     newPasses.keySet().removeIf(cut -> !used.contains(cut));
-    return new Erasures(newDemands, newPasses);
+    return new Erasures(newDemands, newPasses, newDemands.equals(demands) ? rulesCut : editCut);
   }
 
   Edit image(int dataset, long forgottenCut) {

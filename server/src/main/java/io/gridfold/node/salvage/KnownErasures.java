@@ -20,6 +20,7 @@ final class KnownErasures {
 
   final long forgottenCut;
 
+  private final long ledgerCut;
   private final Erasures logged;
   private final Erasures committed;
   private final Map<List<Demand>, ErasureFilter> filters = new HashMap<>();
@@ -27,6 +28,7 @@ final class KnownErasures {
   /** Unless the ledger's end is {@code sure}, its last entry counts for nothing. */
   KnownErasures(@Nullable StoredLedger ledger, boolean sure, Dataset dataset) {
     int id = dataset.id();
+    ledgerCut = ledger == null ? 0 : ledger.cut();
     isShown =
         ledger != null
             && Stream.concat(
@@ -44,8 +46,15 @@ final class KnownErasures {
     }
   }
 
+  /** None is saved as undropped, or no restore could load the matches of later files. */
   List<Erasure> standing() {
-    return committed.describe().stream().filter(one -> one.liftedCut() == 0).toList();
+    return committed.describe().stream()
+        .filter(one -> one.liftedCut() == 0)
+        .map(one ->
+            one.dropCut() > 0
+                ? one
+                : new Erasure(one.name(), one.rule(), one.cut(), ledgerCut, 0, 0))
+        .toList();
   }
 
   /** The erasure that the last entry makes or lifts, if that may never have counted. */
@@ -64,11 +73,11 @@ final class KnownErasures {
         || (filesCut == 0 && committed.demands().stream().anyMatch(one -> one.liftedCut() > 0));
   }
 
-  /** Files from after a drop may have corrections, and so may those whose cut is lost. */
+  /** Files from after a drop or the ledger's end may have corrections, as may those with no cut. */
   ErasureFilter inFiles(long filesCut) {
     return filter(demand -> {
-      long dropCut = committed.describe(demand).dropCut();
-      return filesCut == 0 ? demand.liftedCut() == 0 : dropCut == 0 || filesCut < dropCut;
+      boolean early = filesCut <= ledgerCut && !committed.describe(demand).isDroppedAt(filesCut);
+      return filesCut == 0 ? demand.liftedCut() == 0 : early;
     });
   }
 

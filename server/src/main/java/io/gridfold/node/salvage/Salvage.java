@@ -216,8 +216,12 @@ public final class Salvage {
     refused.forEach((dataset, rows) ->
         losses.accept(
             new Loss(
-                "a restore refuses what the erasures of %s match, though files that the ledger here does not know have these. If one was lifted there, recover that folder by itself"
-                    .formatted(dataset),
+                "a dataset that a restore creates refuses what the erasures %s of %s match, though files that the ledger here does not know have these. If one was lifted since, restore this file, lift it again, and add the file with 'restore --merge'"
+                    .formatted(
+                        erasures.getOrDefault(dataset, List.of()).stream()
+                            .map(Erasure::name)
+                            .toList(),
+                        dataset),
                 rows)));
     leftOut.forEach(losses);
     setAside.forEach(batch ->
