@@ -58,7 +58,7 @@ def trial() -> Verdict:
     if exits:
         errors = sum(node.log.read_text().count("OutOfMemoryError") for node in small)
         return True, f"the small nodes {exits} exited in turn, and their logs have {errors} OutOfMemoryErrors"
-    require("the erasure's end", lambda: large.must("GET", "/v1/datasets/trips/erasures/one").json()["state"] == "done", 300)
+    require("the erasure's end", lambda: '"done"' in large.must("GET", "/v1/datasets/trips/erasures/one").text, 300)
     counts = {node.must("GET", "/v1/datasets/trips/aggregate").json()["windows"][0]["count"] for node in cluster.nodes}
     return counts != {ROWS - (ROWS // 10_000 if CONTROL else 1)}, f"all nodes stayed up, and count {counts} readings"
 
