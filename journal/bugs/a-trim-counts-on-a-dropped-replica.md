@@ -10,4 +10,4 @@
 
 **Cost.** A trim comes one turn later.
 
-**Test.** Seed 269 failed before the fix and passed after it, on that timing. The timing has since changed back, so **no test shows it now.**
+**Test.** Seed 269 failed before the fix and passed after it, on that timing. The timing has since changed back, so **no test shows it now.** A stricter audit, by which the replicas that are left must hold the new trim point, caught nothing in 1,050 seeds without the fix, and was not kept.

@@ -65,9 +65,10 @@ class MayStopTest {
     Member gone = scene.rig.health().inLedger("member").getFirst();
     stop(gone);
     assertSays(gone.name() + " does not answer", asked, others.getLast());
-    String turn = "It is the turn of node %s, which has 30 seconds to stop after each yes.";
-    assertEquals(
-        List.of(turn.formatted(others.getLast().name())), ask(asked, gone.name()).resultNow());
+    String turn =
+        "It is the turn of node %s, which has 30 seconds to stop after each yes."
+            .formatted(others.getLast().name());
+    assertEquals(List.of(turn), ask(asked, gone.name()).resultNow());
     awaitLeave(asked, gone);
     awaitLeave(asked, others.getLast());
   }
