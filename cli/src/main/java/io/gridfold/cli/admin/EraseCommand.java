@@ -143,7 +143,7 @@ public final class EraseCommand implements Callable<Integer> {
   }
 
   private static List<String> idsIn(Path file) throws IOException {
-    List<String> ids = TextFile.read(file).lines().filter(line -> !line.isBlank()).toList();
+    List<String> ids = TextFile.readExactly(file).lines().filter(line -> !line.isBlank()).toList();
     if (ids.isEmpty()) {
       throw new IllegalArgumentException(file + " names no sensor");
     }
@@ -208,8 +208,8 @@ public final class EraseCommand implements Callable<Integer> {
             .toList();
     if (!doubtful.isEmpty()) {
       throw new IllegalArgumentException(
-          ("nothing was done. Blanks, quotes and a leading ' count in an id, and no reading was"
-                  + " found of %s. Take those out of %s, or give such an id with --sensor")
+          ("nothing was done. Blanks, quotes, byte-order marks and a leading ' count in an id,"
+                  + " and no reading was found of %s. Take those out of %s, or give such an id with --sensor")
               .formatted(named(doubtful), sensorsFile));
     }
   }
@@ -217,6 +217,7 @@ public final class EraseCommand implements Callable<Integer> {
   /** Whether it has what an editor or CSV may put around an id. */
   private static boolean isDressed(String line) {
     return !line.equals(line.strip())
+        || line.contains(TextFile.MARK)
         || line.startsWith("\"")
         || SensorText.hasGuard(line.toCharArray(), 0, line.length());
   }

@@ -191,7 +191,7 @@ class ErasureRulesIT {
             .map(row -> row + "," + START + ",1,1\n")
             .collect(joining());
     cluster.write(0, "ids", "sensor,value,time,lat,lon\n" + rows);
-    for (String line : List.of("bus ", "\"bus\"", "'+49")) {
+    for (String line : List.of("bus ", "\"bus\"", "'+49", "b\ufeffus", "VAN\n\ufeffbus")) {
       assertRefused("count in an id", eraseListed("a", line, StandardCharsets.UTF_8));
     }
     assertRefused("not UTF-8", eraseListed("a", "b\u00fcs", StandardCharsets.ISO_8859_1));
