@@ -10,4 +10,4 @@
 
 **Cost.** Marked files that were joined must lose their later marks. Settings and tokens are read as before.
 
-**Test.** `ErasureRulesIT.aFilesLinesAreIdsAsTheyStandAndADoubtfulOneIsRefused` has two more lines.
+**Test.** `ErasureRulesIT.aFilesLinesAreIdsAsTheyStandAndADoubtfulOneIsRefused` has two more lines, and was seen to fail without the fix.

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.input.row.Batches;
 import io.gridfold.input.row.Destination;
 import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
@@ -15,6 +16,8 @@ import io.gridfold.input.text.BadInputException;
 import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Tags;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -128,6 +131,48 @@ class FieldSourcesTest {
         "{'sensor':'a','time':1767600000000," + PLACE + ",'r':[" + rows + "],'class':'car'}";
     assertRefused(
         "put that key before the array", json, options("speed", "rows=r", "missing=skip"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'Time':{'zone':'UTC'}", "'Sensor':[1]", "'class':{'of':'feed'}"})
+  void anOuterObjectOrArrayHoldsNoField(String key) {
+    String keys = "'sensor':'a','time':1767600000000,'r':[{" + PLACE + ",'speed':4}]";
+    for (String json : List.of("{" + key + "," + keys + "}", "{" + keys + "," + key + "}")) {
+      assertEquals(
+          List.of("speed a 33 4"), load(JSON, json, options("speed", "rows=r", "value=speed")));
+    }
+  }
+
+  /** The most heap that is counted for a hundred such rows while they wait. */
+  private static long waitingBytes(String row, InputOptions options) throws IOException {
+    String json = "{'sensor':'a','r':[" + String.join(",", Collections.nCopies(100, row)) + "]}";
+    var batches = new Batches(JSON, options, 100, 100, _ -> {});
+    var most = new long[1];
+    batches.onWaiting(bytes -> most[0] = Math.max(most[0], bytes));
+    var in = new ByteArrayInputStream(Inputs.utf8(json.replace('\'', '"')));
+    Input.stream(JSON, options, in, () -> Inputs.NOW, batches);
+    return most[0];
+  }
+
+  @Test
+  void aWaitingRowTakesNoRoomForTheDatasetsThatItHasNothingFor() throws IOException {
+    assertEquals(
+        waitingBytes(POINT, options("speed,soc", "rows=r")),
+        waitingBytes(POINT, options("speed,a,b,c,soc,d,e", "rows=r")));
+    assertEquals(
+        List.of("soc a 33 8", "speed a 33 4 car"),
+        load(
+            JSON,
+            "{'r':[" + POINT + "],'sensor':'a','class':'car'}",
+            options("a,b,speed,c,soc,d", "rows=r")));
+  }
+
+  @Test
+  void aWaitingRowsFaultIsCounted() throws IOException {
+    InputOptions options = options("speed", "rows=r", "on_error=skip");
+    Parsed bad = Input.parse(JSON, options, Inputs.utf8("{\"r\":[[]]}"), Inputs.NOW);
+    long faults = 100L * bad.errors().getFirst().message().length();
+    assertTrue(waitingBytes("[]", options) >= waitingBytes("{}", options) + faults);
   }
 
   @Test

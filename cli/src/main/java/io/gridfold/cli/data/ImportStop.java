@@ -58,6 +58,9 @@ final class ImportStop implements AutoCloseable {
     if (run.droppedLines() > 0) {
       losses.add(Progress.count(run.droppedLines(), "row") + " that could not be read");
     }
+    if (run.droppedUncounted()) {
+      losses.add("the rest of the input, whose rows could not be counted");
+    }
     Progress.say(
         "stopped: imported "
             + Progress.count(uploader.acknowledgedRows(), "reading")

@@ -50,6 +50,7 @@ final class Pipe extends InputStream {
   private boolean stopped;
   private boolean inLine;
   private boolean live;
+  private boolean empty = true;
 
   Pipe(InputStream source, Stop stop) {
     this.stop = stop;
@@ -99,6 +100,11 @@ final class Pipe extends InputStream {
   /** Whether it has lasted so long that its rows go on as they come. */
   boolean isLive() {
     return live;
+  }
+
+  /** Whether no byte has come. */
+  boolean isEmpty() {
+    return empty;
   }
 
   /** Whether the bytes so far have no last line end. */
@@ -164,6 +170,7 @@ final class Pipe extends InputStream {
         // Ctrl-C may have ended the writer amid a number, and reaches this process a moment later.
         stopped = stop.comesWithin(inLine ? POLL_MILLIS : 0);
       } else {
+        empty = false;
         inLine = next[next.length - 1] != '\n' && next[next.length - 1] != '\r';
       }
       return next;

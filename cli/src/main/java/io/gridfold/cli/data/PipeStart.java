@@ -1,6 +1,7 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.input.row.InputFormat;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -24,7 +25,7 @@ final class PipeStart implements Predicate<byte[]> {
 
   @Override
   public boolean test(byte[] head) {
-    if (formatWithReading(head, settings) != null) {
+    if (formatWithReading(head, settings) != null || strayBytes(head, settings) > 0) {
       return true;
     }
     if (!hasWarned
@@ -34,6 +35,22 @@ final class PipeStart implements Predicate<byte[]> {
       Progress.say("no reading has come yet: " + fault(head, settings));
     }
     return false;
+  }
+
+  /**
+   * The length of the lines that keep the outer objects below them from being read. JSON cannot go
+   * on after a syntax error, so they must not reach the parser.
+   */
+  static int strayBytes(byte[] head, ImportReader.Settings settings) {
+    if (settings.options().rows == null || formatWithReading(head, settings) != null) {
+      return 0;
+    }
+    return IntStream.range(1, head.length)
+        .filter(at -> head[at - 1] == '\n' && head[at] == '{')
+        .filter(
+            at -> formatWithReading(Arrays.copyOfRange(head, at, head.length), settings) != null)
+        .findFirst()
+        .orElse(0);
   }
 
   /** The format that its start shows, or else one whose lines stand alone. */

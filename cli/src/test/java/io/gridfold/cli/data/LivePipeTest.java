@@ -7,27 +7,38 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.text.BadInputException;
 import io.gridfold.reading.Tags;
 import java.io.ByteArrayInputStream;
+import java.io.FileInputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slow feed's rows go on while its pipe stays open, and a stop cuts no row short. */
 @Timeout(60)
 class LivePipeTest {
+  private static final String SNAPSHOT =
+      "{\"r\":[{\"sensor\":\"a\",\"time\":1700000000000,\"lat\":1.5,\"lon\":2,\"value\":%d}]}~";
+
   private final BlockingQueue<Long> values = new LinkedBlockingQueue<>();
   private final AtomicBoolean stop = new AtomicBoolean();
 
@@ -91,6 +102,72 @@ class LivePipeTest {
       assertEquals(lines, reader.droppedLines());
       assertTrue(reader.dropCause().contains(cause), reader.dropCause());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\"value\":50}]}~", "online~up~", "{\"sensor\":\"a\"}]}~", "    }~  ]~}~"})
+  void aFeedOfSnapshotsMayBeJoinedAmidOne(String stray) throws Exception {
+    var options = InputOptions.of(Map.of("rows", "r", "on_error", "skip"));
+    var channel = java.nio.channels.Pipe.open();
+    try (var out = channel.sink()) {
+      var reading = read(Channels.newInputStream(channel.source()), options);
+      out.write(bytes(stray));
+      for (long value = 1; value <= 2; value++) {
+        out.write(bytes(SNAPSHOT.formatted(value)));
+        assertEquals(value * 1_000_000, values.take());
+      }
+      stop.set(true);
+      reading.get();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"misspelt":[{"value":1},~ | true
+          online~{"misspelt":[]}~ | true
+          {"r":[]}~{"r":[~ | false
+          `` | false
+          """)
+  void aStopOwnsUpToInputWhoseRowsCannotBeCounted(String text, boolean dropped, @TempDir Path dir)
+      throws Exception {
+    Path fifo = dir.resolve("feed");
+    assertEquals(0, new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor());
+    var options = InputOptions.of(Map.of("rows", "r")).forDataset("speed", null);
+    var run =
+        new ImportRun(
+            List.of(fifo), new ImportReader.Settings(null, options, false, false, false), null);
+    try (var out = FileChannel.open(fifo, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        var unread = new FileInputStream(fifo.toFile())) {
+      var loading = new FutureTask<>(() -> run.load((_, _) -> {}, () -> {}, () -> 0));
+      Thread.ofPlatform().start(loading);
+      // Once the blank has been taken too, the text is sure to come before the stop.
+      for (String part : text.isEmpty() ? List.<String>of() : List.of(text, " ")) {
+        out.write(bytes(part));
+        while (unread.available() > 0) {
+          Thread.sleep(10);
+        }
+      }
+      run.stop();
+      try {
+        loading.get();
+      } catch (ExecutionException e) {
+        assertTrue(e.getCause() instanceof BadInputException, e.toString());
+      }
+    }
+    assertEquals(dropped, run.droppedUncounted());
+  }
+
+  @Test
+  void aLineAboveTheFirstSnapshotIsABadRow() {
+    var in = new ByteArrayInputStream(bytes("]}~" + SNAPSHOT.formatted(1)).array());
+    var reading = read(in, InputOptions.of(Map.of("rows", "r")));
+    String fault = assertThrows(ExecutionException.class, reading::get).toString();
+    assertTrue(fault.contains("line 1 is no whole outer object"), fault);
   }
 
   @Test

@@ -67,9 +67,13 @@ public final class JsonInput {
     this.options = options;
     this.batches = batches;
     draft = new RowDraft(options, '.', clockMillis, batches);
-    row = new JsonRow(options, draft, format == InputFormat.GEOJSON);
+    row =
+        new JsonRow(
+            options,
+            draft,
+            format == InputFormat.GEOJSON ? JsonRow.Kind.FEATURE : JsonRow.Kind.ROW);
     outerDraft = options.rows == null ? draft : new RowDraft(options, '.', clockMillis, batches);
-    outerKeys = options.rows == null ? row : new JsonRow(options, outerDraft, false);
+    outerKeys = options.rows == null ? row : new JsonRow(options, outerDraft, JsonRow.Kind.OUTER);
     var plainRow = new PlainRow(text, options, '.', clockMillis, batches);
     plain = new PlainJson(text, plainRow, options, row.root);
     tokens = new JsonTokens(text);
@@ -229,7 +233,9 @@ public final class JsonInput {
   /** An object without the array is bad, or a misspelt name would store nothing in silence. */
   private void readOuterObject(JsonParser parser, String rows) throws IOException {
     var outer = new OuterObject(draft, outerDraft, batches, line -> end(line, row.finish()));
+    batches.seeksArray = true;
     int arrays = readArraysAt(parser, new KeyPath(rows), row.root, outer);
+    batches.seeksArray = false;
     outer.end();
     outerObjects++;
     foundRows |= arrays > 0;
@@ -266,6 +272,7 @@ public final class JsonInput {
       String key = JsonRow.nextKey(parser, index);
       JsonToken value = parser.currentToken();
       if (value == JsonToken.START_ARRAY && path.endsWith(key)) {
+        batches.seeksArray = false;
         readElements(parser, outer);
         arrays++;
       } else if (value == JsonToken.VALUE_NULL && path.endsWith(key)) {

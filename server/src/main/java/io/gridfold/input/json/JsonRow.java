@@ -19,16 +19,26 @@ final class JsonRow {
   private static final String NOT_A_POINT =
       "a reading must be a Feature whose geometry is a Point, as [longitude, latitude]";
 
+  /** What the object is. */
+  enum Kind {
+    ROW,
+    FEATURE,
+    /** Its objects and arrays may be about anything, so they compete for no field. */
+    OUTER
+  }
+
   final InputKey root;
   private final InputOptions options;
   private final RowDraft draft;
   private final boolean feature;
+  private final boolean outer;
   private @Nullable String crsFault;
 
-  JsonRow(InputOptions options, RowDraft draft, boolean feature) {
+  JsonRow(InputOptions options, RowDraft draft, Kind kind) {
     this.options = options;
     this.draft = draft;
-    this.feature = feature;
+    feature = kind == Kind.FEATURE;
+    outer = kind == Kind.OUTER;
     root =
         InputKey.forAll(
             options, own -> feature ? InputKey.feature(own.names) : InputKey.row(own.names));
@@ -71,8 +81,10 @@ final class JsonRow {
 
   /** An enclosing key can tie a letter to a coordinate, but cannot excuse it. */
   private void readValue(JsonParser parser, InputKey key, boolean inPosition) {
-    boolean isRead = draft.offer(key, (own, field) -> readField(own, field, parser));
     JsonToken token = parser.currentToken();
+    boolean isRead =
+        !(outer && token.isStructStart())
+            && draft.offer(key, (own, field) -> readField(own, field, parser));
     // GeoJSON's coordinates always have their signs.
     if (!isRead && !feature && options.checksHemispheres && token == JsonToken.VALUE_STRING) {
       char[] text = parser.getStringCharacters();

@@ -48,6 +48,9 @@ public final class Batches {
   /** Whether rows are stored before the input's end has been seen, as a pipe's are. */
   public boolean isLive;
 
+  /** Whether an outer object has begun, and its array of rows has not. */
+  public boolean seeksArray;
+
   /** See {@link Parsed#hasColumns}. */
   public boolean hasColumns;
 

@@ -94,6 +94,7 @@ public final class OuterObject {
   private void hold(Waiting next, boolean isOpen) {
     waiting.add(next);
     waitingBytes += WAITING_ROW_BYTES + next.fields.heapBytes();
+    waitingBytes += next.fault == null ? 0 : RowFields.heapBytes(next.fault);
     if (isOpen && waitingBytes <= InputLimits.MAX_WAITING_BYTES) {
       batches.noteWaiting(waiting.size(), waitingBytes);
     } else {
@@ -130,10 +131,9 @@ public final class OuterObject {
     if ((row.held() & PLACE) == 0 || Hemispheres.mayMove(fields.unreadHemispheres(), 0, 0)) {
       row.passUnread(fields.unreadHemispheres());
     }
-    int share = 0;
-    for (RowFields own = fields; own != null; own = own.next(), share++) {
-      RowDraft draft = row.ofShare(share);
-      draft.take(own, own.held() & open[share] & ~draft.held());
+    for (RowFields own = fields; own != null; own = own.next()) {
+      RowDraft draft = row.ofShare(own.share());
+      draft.take(own, own.held() & open[own.share()] & ~draft.held());
     }
     endRow.accept(line);
   }
@@ -149,10 +149,9 @@ public final class OuterObject {
         && Hemispheres.mayMove(outer.unreadHemispheres(), 0, 0)) {
       throw new BadInputException("in the outer object: " + Hemispheres.FAULT);
     }
-    int share = 0;
-    for (RowFields own = shared; own != null; own = own.next(), share++) {
+    for (int share = 0; share < open.length; share++) {
       RowDraft draft = outer.ofShare(share);
-      int late = draft.held() & open[share] & ~own.held();
+      int late = draft.held() & open[share] & ~shared.heldFor(share);
       if (late != 0) {
         throw new BadInputException(
             "the outer object's "

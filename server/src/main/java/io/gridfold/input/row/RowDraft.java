@@ -115,12 +115,12 @@ public final class RowDraft {
   RowFields save() {
     RowFields next = null;
     for (int share = further.drafts.length; share > 0; share--) {
-      next = ofShare(share).save(next);
+      next = ofShare(share).held == 0 ? next : ofShare(share).save(share, next);
     }
-    return save(next);
+    return save(0, next);
   }
 
-  private RowFields save(@Nullable RowFields next) {
+  private RowFields save(int share, @Nullable RowFields next) {
     @Nullable String[] texts = null;
     for (int mask = faultyFields | (held & Field.PARTS); mask != 0; mask &= mask - 1) {
       Field field = Field.first(mask);
@@ -128,6 +128,7 @@ public final class RowDraft {
       texts[field.index()] = ((faultyFields & field.bit()) != 0 ? faults : parts)[field.index()];
     }
     return new RowFields(
+        (byte) share,
         held,
         faultyFields,
         Arrays.copyOf(sensor, (held & Field.SENSOR.bit()) == 0 ? 0 : sensorLength),
@@ -151,9 +152,8 @@ public final class RowDraft {
   void load(RowFields saved) {
     discard();
     unreadHemispheres = saved.unreadHemispheres();
-    int share = 0;
     for (RowFields own = saved; own != null; own = own.next()) {
-      ofShare(share++).take(own, own.held());
+      ofShare(own.share()).take(own, own.held());
     }
   }
 
