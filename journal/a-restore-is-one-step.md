@@ -33,4 +33,38 @@ The manual lets a later backup finish a restore, since the plain command takes t
 
 A repository sees only its own cluster's marks. For a restore into another, the first backup may be pruned, and the times that only it had stay closed.
 
+The first version had three faults. It took [all times](bugs/plain-merge-revives-a-deleted-dataset.md) of a series that was gone, where it now takes those of the marks. It knew nothing of [corrections](#corrections-meanwhile). And it guessed the trim from the oldest object that was left, which an [erasure](bugs/rewrite-leaves-a-restore-unfinished.md) or a [loss](bugs/given-up-object-blocks-a-restore.md) also moves.
+
+| how to know the trim | verdict |
+| --- | --- |
+| Nothing is gone if the first backup is found | Still loads an object that was given up, and fails on it |
+| The horizon in the series' source | It lacks the horizons that have fallen, and a deleted series ages by `--keep` |
+| Record it alone | Readings may be loaded behind an old trim once a retention is lengthened, and would stay closed |
+| **Record it, and take the earlier of it and the oldest object** | Chosen. Both bound what has aged out. An older manifest counts as trimmed up to its oldest object, before any replacement |
+
 `--salvage` still ends a lost backup's marks with what is left. That is the operator's word, and it never says that the data are whole.
+
+## Corrections meanwhile
+
+A lifted erasure refuses no write, and a merge only adds. So a correction between two runs gave both the wrong readings and the right ones.
+
+**In the dataset that is being restored** ([the bug](bugs/finished-restore-undoes-a-correction.md)):
+
+| option | verdict |
+| --- | --- |
+| Load only the marked times | A later backup or a wider `--from` must add to the others |
+| Leave out the matches of all its lifted erasures | A merge may be meant to undo one, and would do so in part after a break |
+| Put the cluster's cut in the mark, to tell which came since | Every run would leave a mark of its own |
+| **Leave them out of the whole times, and of all if the restore created the dataset** | Chosen. A time is whole only once the first run has loaded it, and a new dataset has no earlier erasure |
+
+A series that has the same erasure is spared, since its newer objects hold the corrections. The run also ignores these erasures when it decides what to mark, or the next break would make their times look unloaded.
+
+**In the dataset that was backed up** ([the bug](bugs/resumed-restore-mixes-a-correction.md)):
+
+| option | verdict |
+| --- | --- |
+| Erase and lift it in the restored dataset unasked | It may take hours, and takes a feed's readings, which the backup never had |
+| Fail on every erasure after the mark's cut | `--backup 1` has left out those that the newest backup knew, so it could never be resumed |
+| **Note the last known erasure in the mark, and fail on later ones that the dataset lacks** | Chosen. The word changes only with a new erasure, and 0.6.0 ignores it |
+
+What is left: a merge into a dataset that it did not create loads the matches of a correction in times that were still closed, as a merge after that correction would.

@@ -17,6 +17,8 @@ A dataset that is deleted by mistake and restored leaves its archive in a delete
 | Only those that are not lifted | A `--rewrite` between the erasure and its lifting still destroys the archive |
 | **Those that are not lifted, and `--rewrite` counts and asks** | Chosen. Until that answer nothing is deleted, and lifting gives the archive back |
 
+A deleted dataset can lift nothing, so [its erasure stood for ever](bugs/deleted-namesakes-correction-hides-an-archive.md). Freeing the archive at that deletion would bring a driver back. So the lifting of the same rule in a still later namesake counts for it.
+
 A repository records an erasure that the cluster has forgotten as lifted, since corrections may have followed. That would have freed the namesakes. It is told from a real lifting by having one cut for both its end and its lifting.
 
 What `--keep` holds of the erasure's own dataset goes with no second question. The rule was confirmed for that dataset, and erasing a driver would else always need `--yes`.

@@ -8,6 +8,6 @@
 
 **Fix.** A merge takes the older times from the backup that the mark names. If that is gone, the mark stays for them (`RestoreReach.timesFor`). [The options](../a-restore-is-one-step.md#a-later-backup).
 
-**Cost.** If a rewriting has meanwhile emptied the oldest hour, that hour stays closed until it is given up.
+**Cost.** At first it took [any loss of the oldest object for a trim](rewrite-leaves-a-restore-unfinished.md).
 
 **Test.** `ResumedRestoreIT.aLaterOneThatHasDroppedSomeTimesOpensThemOnlyWithTheFirst`.

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -89,11 +90,13 @@ final class FileReadings implements SavedReadings {
 
   @Override
   public List<Erasure> erasuresOf(String dataset) {
+    return allErasuresOf(dataset).filter(one -> one.liftedCut() == 0).toList();
+  }
+
+  private Stream<Erasure> allErasuresOf(String dataset) {
     return Objects.requireNonNull(checked).erasures().entrySet().stream()
         .filter(own -> choice.takes(own.getKey()) && choice.nameOf(own.getKey()).equals(dataset))
-        .flatMap(own -> own.getValue().stream())
-        .filter(one -> one.liftedCut() == 0)
-        .toList();
+        .flatMap(own -> own.getValue().stream());
   }
 
   @Override
@@ -131,7 +134,8 @@ final class FileReadings implements SavedReadings {
   }
 
   @Override
-  public void load(Packer packer, Listing cluster, RestoreMarks marks) throws IOException {
+  public void load(Packer packer, Listing cluster, RestoreMarks marks, Corrections corrections)
+      throws IOException {
     try (var in = loaded.open(file)) {
       var reader = new BackupReader(in);
       if (!reader.catalog().equals(checked)) {
@@ -142,7 +146,10 @@ final class FileReadings implements SavedReadings {
       forEachChosen(
           reader,
           (dataset, rows) ->
-              packer.add(dataset, Objects.requireNonNull(catalog.tags(dataset)), rows));
+              packer.add(
+                  dataset,
+                  Objects.requireNonNull(catalog.tags(dataset)),
+                  corrections.others(dataset, "", () -> allErasuresOf(dataset), rows)));
     }
     packer.flush();
     marks.onWhole(_ -> Periods.ALL);

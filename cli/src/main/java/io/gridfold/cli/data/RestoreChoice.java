@@ -4,10 +4,11 @@ import io.gridfold.api.Service;
 import io.gridfold.http.text.TimeRange;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.ErasureFilter;
 import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.StoredRows;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -117,14 +118,27 @@ final class RestoreChoice {
 
   /** The chosen ones of some rows, without any before a time. */
   Rows of(Rows rows, long leastMillis) {
-    long fromMillis = Math.max(leastMillis, times().fromMillis());
-    long untilMillis = times().toMillis();
-    if (fromMillis <= 0 && untilMillis == Box.FOREVER) {
-      return rows;
-    }
+    return within(
+        rows, Periods.of(Math.max(leastMillis, times().fromMillis()), times().toMillis()));
+  }
+
+  /** They are not copied if that is all of them. */
+  static Rows within(Rows rows, Periods times) {
+    return ErasureFilter.without(rows, outside(rows, times));
+  }
+
+  /** The numbers of the rows of other times. */
+  static BitSet outside(Rows rows, Periods times) {
     long[] millis = rows.timeMillis();
-    return StoredRows.of(rows, 0)
-        .keep(row -> millis[row] >= fromMillis && millis[row] < untilMillis)
-        .rows();
+    var outside = new BitSet(0);
+    outside.set(0, rows.size());
+    for (Periods.Period period : times.list()) {
+      for (int row = 0; row < rows.size(); row++) {
+        if (millis[row] >= period.fromMillis() && millis[row] < period.untilMillis()) {
+          outside.clear(row);
+        }
+      }
+    }
+    return outside;
   }
 }

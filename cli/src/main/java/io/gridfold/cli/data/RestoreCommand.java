@@ -1,6 +1,8 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.api.Service;
+import io.gridfold.cli.repository.AskedSeries;
+import io.gridfold.cli.repository.Awaited;
 import io.gridfold.cli.repository.Manifest;
 import io.gridfold.cli.repository.Repository;
 import io.gridfold.cli.repository.Series;
@@ -117,8 +119,9 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** The series that unfinished restores were loading, as their backups have them. */
-  private List<Series> awaited(Repository repository, Manifest manifest) throws IOException {
-    var found = new ArrayList<Series>();
+  private List<AskedSeries.Rest> awaited(Repository repository, Manifest manifest)
+      throws IOException {
+    var found = new ArrayList<AskedSeries.Rest>();
     Listing listing = merge ? Listing.of(cluster.connect()) : Listing.NONE;
     for (var marked : listing.unrestored().entrySet()) {
       for (Manifest earlier : repository.findAwaited(marked.getValue(), manifest)) {
@@ -129,7 +132,10 @@ public final class RestoreCommand implements Callable<Integer> {
           Progress.say(
               "This finishes the restore of %s from backup %d."
                   .formatted(marked.getKey(), earlier.number()));
-          found.add(one.livingPart().findAny().orElse(one).asDeleted());
+          found.add(
+              new AskedSeries.Rest(
+                  one.livingPart().findAny().orElse(one).asDeleted(),
+                  Awaited.timesOf(one.id(), marked.getValue())));
         }
       }
     }
@@ -168,6 +174,9 @@ public final class RestoreCommand implements Callable<Integer> {
         client, saved, plan.toCreate(listing.retentions().keySet()).keySet());
     plan.requireSomeKept();
     var reach = new RestoreReach(saved, plan, choice);
+    if (client != null) {
+      RestoredErasures.requireNoneMissed(client, reach, listing);
+    }
     return plan.datasets().stream().filter(one -> !reach.awaited(one, listing).isEmpty()).toList();
   }
 
@@ -184,9 +193,12 @@ public final class RestoreCommand implements Callable<Integer> {
         requireTagsFit(plan, client);
         var missing = plan.toCreate(checked.retentions().keySet());
         RestoredErasures.requireRoom(client, saved, missing.keySet());
+        var reach = new RestoreReach(saved, plan, choice);
+        RestoredErasures.requireNoneMissed(client, reach, checked);
+        var corrections = new Corrections(client, reach, checked);
         persist(() -> client.request("POST", plan.notice, null));
         var marks = new RestoreMarks(client, saved, plan, choice);
-        marks.beginMerges(checked);
+        marks.beginMerges(checked, corrections);
         missing.forEach(marks::beginNew);
         Listing made = list(client);
         made.requireSame(plan.datasets(), checked);
@@ -202,7 +214,8 @@ public final class RestoreCommand implements Callable<Integer> {
         var packer = new Packer(uploader, made::id);
         marks.adopt(made);
         requireRetentions(missing, made);
-        saved.load(packer, made, marks);
+        saved.load(packer, made, marks, corrections);
+        corrections.say();
         plan.datasets().forEach(erasures::declareLate);
         Listing after = list(client);
         after.requireSame(plan.datasets(), made);

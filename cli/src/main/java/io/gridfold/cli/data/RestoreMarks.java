@@ -1,5 +1,6 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.api.Erasure;
 import io.gridfold.api.Service;
 import io.gridfold.cli.repository.Awaited;
 import io.gridfold.client.Gridfold;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -36,6 +39,11 @@ final class RestoreMarks {
 
   /** Follows the end in the source of the mark that created its dataset. */
   private static final String CREATED = "-new";
+
+  /** Follows that, with the cut of the last erasure that it knew, if that is past its backup's. */
+  private static final String ERASED = "-e";
+
+  private static final Pattern LAST_ERASURE = Pattern.compile(ERASED + "([0-9]{1,18}),");
 
   /** For a dataset with nothing to load, since a mark needs some time. */
   static final Periods LEAST = Periods.of(0, 1);
@@ -62,7 +70,7 @@ final class RestoreMarks {
   }
 
   /** Marks the datasets that exist, but not for the readings that they are proven to have had. */
-  void beginMerges(Listing listing) throws IOException {
+  void beginMerges(Listing listing, Corrections corrections) throws IOException {
     List<String> datasets =
         plan.datasets().stream()
             .filter(one ->
@@ -72,7 +80,7 @@ final class RestoreMarks {
     if (datasets.isEmpty()) {
       return;
     }
-    Map<String, Periods> added = added(datasets);
+    Map<String, Periods> added = added(datasets, corrections);
     for (String dataset : datasets) {
       Periods times = plan.times(dataset, added.getOrDefault(dataset, Periods.ALL));
       boolean creates = creates(dataset, listing);
@@ -82,10 +90,11 @@ final class RestoreMarks {
     }
   }
 
-  private Map<String, Periods> added(List<String> datasets) throws IOException {
+  private Map<String, Periods> added(List<String> datasets, Corrections corrections)
+      throws IOException {
     Service.Catalog catalog;
     try {
-      catalog = RestoreCommand.catalogOf(client);
+      catalog = corrections.hiddenIn(RestoreCommand.catalogOf(client));
     } catch (GridfoldException _) {
       // A cluster that has lost readings gives no backup, and may need this restore all the more.
       return Map.of();
@@ -103,17 +112,35 @@ final class RestoreMarks {
   }
 
   private String sourceWords(String dataset) {
-    return new TreeMap<>(saved.sourcesOf(dataset))
-        .entrySet().stream()
-            .limit(MOST_SOURCES)
-            .map(one -> "," + new Awaited(one.getKey(), one.getValue()).word())
-            .collect(Collectors.joining());
+    List<Awaited> sources =
+        new TreeMap<>(saved.sourcesOf(dataset))
+            .entrySet().stream()
+                .filter(one -> saved.chooses(one.getKey()))
+                .limit(MOST_SOURCES)
+                .map(one -> new Awaited(one.getKey(), one.getValue()))
+                .toList();
+    long last =
+        sources.stream()
+            .flatMap(one -> saved.erasuresAfter(one).stream())
+            .mapToLong(Erasure::cut)
+            .max()
+            .orElse(0);
+    return (last == 0 ? "" : ERASED + last)
+        + sources.stream().map(one -> "," + one.word()).collect(Collectors.joining());
+  }
+
+  static long lastErasureOf(String source) {
+    Matcher word = LAST_ERASURE.matcher(source);
+    return word.find() ? Long.parseLong(word.group(1)) : 0;
+  }
+
+  static boolean haveCreated(Unrestored marks) {
+    return marks.bySource().keySet().stream().anyMatch(source -> source.contains(CREATED));
   }
 
   /** Whether a restore has created a dataset, and this one is to finish that. */
   boolean creates(String dataset, Listing listing) {
-    return ownMarks(listing, dataset).keySet().stream()
-        .anyMatch(mark -> mark.source.contains(CREATED));
+    return haveCreated(reach.ownMarks(dataset, listing));
   }
 
   /** Creates a dataset with its retention, tags, measurements and mark, in one command. */
@@ -167,8 +194,7 @@ final class RestoreMarks {
   }
 
   private Map<Mark, Periods> ownMarks(Listing listing, String dataset) {
-    return listing.marks(dataset).bySource().entrySet().stream()
-        .filter(mark -> reach.mayEnd(dataset, mark.getKey()))
+    return reach.ownMarks(dataset, listing).bySource().entrySet().stream()
         .collect(
             Collectors.toMap(
                 mark -> new Mark(dataset, listing.id(dataset), mark.getKey()),

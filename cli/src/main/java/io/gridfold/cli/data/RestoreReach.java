@@ -1,8 +1,11 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.api.Erasure;
 import io.gridfold.cli.repository.Awaited;
+import io.gridfold.reading.Box;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Unrestored;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -15,6 +18,31 @@ record RestoreReach(SavedReadings saved, RestorePlan plan, RestoreChoice choice)
         .allMatch(one -> cuts.getOrDefault(one.id(), -1L) >= one.cut());
   }
 
+  /** Those of a dataset's marks. */
+  Unrestored ownMarks(String dataset, Listing cluster) {
+    var own = new HashMap<>(cluster.marks(dataset).bySource());
+    own.keySet().removeIf(source -> !mayEnd(dataset, source));
+    return new Unrestored(own);
+  }
+
+  /**
+   * The erasures of the chosen times that have come since the runs which it finishes began. Those
+   * may have loaded their matches.
+   */
+  List<Erasure> missedErasures(String dataset, Listing cluster) {
+    Unrestored inherited = plan.unrestored.getOrDefault(dataset, Unrestored.NONE);
+    Box chosen = Box.ALL.during(choice.times().fromMillis(), choice.times().toMillis());
+    return ownMarks(dataset, cluster).bySource().keySet().stream()
+        .filter(source -> inherited.of(source).isEmpty())
+        .flatMap(source ->
+            Awaited.by(source).stream()
+                .flatMap(one -> saved.erasuresAfter(one).stream())
+                .filter(one -> one.cut() > RestoreMarks.lastErasureOf(source)))
+        .filter(one -> one.rule().overlaps(chosen))
+        .distinct()
+        .toList();
+  }
+
   /**
    * The times at which it ends such a mark. What has left a window such as now-1d since the first
    * run is no longer wanted, nor is what lies before the dataset's horizon. What has only left the
@@ -22,12 +50,9 @@ record RestoreReach(SavedReadings saved, RestorePlan plan, RestoreChoice choice)
    */
   Periods timesFor(String source, long horizonMillis) {
     List<Awaited> named = Awaited.by(source);
-    long keptFromMillis =
-        named.size() < RestoreMarks.MOST_SOURCES
-            ? named.stream().mapToLong(saved::keptFromMillis).min().orElse(0)
-            : 0;
     Periods gone =
-        Periods.of(horizonMillis, keptFromMillis)
+        (named.size() < RestoreMarks.MOST_SOURCES ? saved.lacking(named) : Periods.NONE)
+            .minus(Periods.of(0, horizonMillis))
             .within(choice.periods())
             .minus(RestoreMarks.LEAST);
     Periods wanted =

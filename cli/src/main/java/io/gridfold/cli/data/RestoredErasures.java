@@ -60,6 +60,29 @@ record RestoredErasures(
     }
   }
 
+  /**
+   * Fails before a run adds to an unfinished restore that may have loaded readings which were
+   * erased since, unless the dataset has or gets that erasure.
+   */
+  static void requireNoneMissed(Gridfold client, RestoreReach reach, Listing listing) {
+    var erasures = new RestoredErasures(client, reach.saved(), listing, Set.of());
+    for (String dataset : reach.plan().datasets()) {
+      boolean getsThem = RestoreMarks.haveCreated(reach.ownMarks(dataset, listing));
+      List<Erasure> missed =
+          reach.missedErasures(dataset, listing).stream()
+              .filter(one -> !getsThem || one.liftedCut() > 0)
+              .toList();
+      Set<String> lacking = erasures.lacking(dataset, missed).keySet();
+      if (!lacking.isEmpty()) {
+        throw new IllegalStateException(
+            ("%1$s may have got readings that were erased after its restore began, by %2$s. Nothing"
+                    + " more was restored. Erase them in %1$s too, with the same id and options,"
+                    + " lift what was lifted, and run the restore again")
+                .formatted(dataset, String.join(", ", lacking)));
+      }
+    }
+  }
+
   /** A dataset that was deleted and restored has each rule again. */
   private static Stream<Erasure> distinct(List<Erasure> erasures) {
     var rules = new HashSet<ErasureRule>();

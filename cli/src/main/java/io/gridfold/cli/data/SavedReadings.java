@@ -25,9 +25,19 @@ interface SavedReadings {
    */
   Map<String, Long> sourcesOf(String dataset);
 
-  /** From this time on, one of its sources still has what it had at an earlier restore's cut. */
-  default long keptFromMillis(Awaited source) {
-    return 0;
+  /** Whether it takes one of its sources for its own sake, and not only where a mark awaits it. */
+  default boolean chooses(String id) {
+    return true;
+  }
+
+  /** The times at which it may not load all that an earlier restore of these would have. */
+  default Periods lacking(List<Awaited> sources) {
+    return Periods.NONE;
+  }
+
+  /** The erasures of a source, lifted or not, that came after its cut. */
+  default List<Erasure> erasuresAfter(Awaited source) {
+    return List.of();
   }
 
   /**
@@ -58,7 +68,8 @@ interface SavedReadings {
    * Stores every reading, but perhaps not those before their datasets' horizons, and says which
    * times are whole.
    */
-  void load(Packer packer, Listing cluster, RestoreMarks marks) throws IOException;
+  void load(Packer packer, Listing cluster, RestoreMarks marks, Corrections corrections)
+      throws IOException;
 
   /** Words for how many readings are in so many rows that were loaded. */
   default String distinct(long rows) {

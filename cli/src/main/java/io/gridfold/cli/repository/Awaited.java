@@ -1,5 +1,6 @@
 package io.gridfold.cli.repository;
 
+import io.gridfold.reading.Periods;
 import io.gridfold.reading.Unrestored;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -20,6 +21,14 @@ public record Awaited(String id, long cut) {
         .flatMap(source -> by(source).stream())
         .distinct()
         .toList();
+  }
+
+  /** Those of the marks that name a series, at any cut. */
+  public static Periods timesOf(String id, Unrestored marks) {
+    return marks.bySource().keySet().stream()
+        .filter(source -> by(source).stream().anyMatch(one -> one.id.equals(id)))
+        .map(marks::of)
+        .reduce(Periods.NONE, Periods::plus);
   }
 
   private static Awaited parse(String text) {

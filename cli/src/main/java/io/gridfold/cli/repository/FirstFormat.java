@@ -63,7 +63,8 @@ record FirstFormat(
                           0,
                           old.lastFall,
                           HourObject.Fate.LIVING))
-                  .toList()));
+                  .toList(),
+              null));
     }
     return new Manifest(
         format, number, cluster, cut, writer, madeAt, keepMillis, all, "", Set.of());

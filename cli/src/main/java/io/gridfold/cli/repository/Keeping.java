@@ -38,15 +38,10 @@ record Keeping(long keepMillis, Set<String> purged, long nowMillis, long agreedM
   }
 
   private Series trim(Series series, ClusterState state, long clusterMillis) {
-    return series.with(
-        series.objects().stream()
-            .map(object ->
-                object.keptFrom(
-                    state.sourceOf(series) instanceof Service.DatasetInfo dataset
-                        ? leastMillis(object, dataset, timeBy(dataset).orElse(clusterMillis))
-                        : uncoveredBefore(clusterMillis)))
-            .filter(object -> object.fromMillis() < object.untilMillis())
-            .toList());
+    return series.trimmedTo(object ->
+        state.sourceOf(series) instanceof Service.DatasetInfo dataset
+            ? leastMillis(object, dataset, timeBy(dataset).orElse(clusterMillis))
+            : uncoveredBefore(clusterMillis));
   }
 
   private long leastMillis(HourObject object, Service.DatasetInfo dataset, long timeMillis) {

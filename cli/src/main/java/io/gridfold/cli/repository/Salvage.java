@@ -120,7 +120,7 @@ final class Salvage {
     }
     byName.forEach((name, objects) -> {
       String id = Series.idFrom(objects.getFirst().key());
-      series.addFirst(new Series(id, name, UNKNOWN, false, 0, "", "", "", objects));
+      series.addFirst(new Series(id, name, UNKNOWN, false, 0, "", "", "", objects, null));
       notes.accept(
           "Nothing tells the tags of some readings of %s, so they get none. They are the series %s."
               .formatted(name, id));

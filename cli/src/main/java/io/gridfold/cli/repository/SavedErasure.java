@@ -1,7 +1,9 @@
 package io.gridfold.cli.repository;
 
 import io.gridfold.api.Erasure;
+import io.gridfold.reading.ErasureRule;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -13,6 +15,8 @@ import java.util.List;
  * @param rewritten whether no object of any kept backup has its readings
  */
 public record SavedErasure(String dataset, int datasetId, String text, boolean rewritten) {
+  private record Rule(String dataset, ErasureRule rule) {}
+
   /** The last backup's, brought up to a later state of its history. */
   static List<SavedErasure> continued(Manifest last, ClusterState state) {
     var all = new ArrayList<SavedErasure>();
@@ -39,7 +43,36 @@ public record SavedErasure(String dataset, int datasetId, String text, boolean r
       }
     }
     all.addAll(current.values());
+    var liftings = new HashMap<Rule, SavedErasure>();
+    for (SavedErasure one : all) {
+      if (isLifted(Erasure.parse(one.text))) {
+        liftings.put(one.rule(), one);
+      }
+    }
+    all.replaceAll(
+        one -> liftings.get(one.rule()) instanceof SavedErasure later ? one.liftedBy(later) : one);
     return all;
+  }
+
+  private Rule rule() {
+    return new Rule(dataset, Erasure.parse(text).rule());
+  }
+
+  /** A deleted dataset can lift nothing, so a later one of its name does that for the same rule. */
+  private SavedErasure liftedBy(SavedErasure later) {
+    Erasure own = Erasure.parse(text);
+    if (later.datasetId <= datasetId || isLifted(own)) {
+      return this;
+    }
+    long liftedCut = Erasure.parse(later.text).liftedCut();
+    return with(
+        new Erasure(own.name(), own.rule(), own.cut(), own.dropCut(), own.doneCut(), liftedCut)
+            .text());
+  }
+
+  /** One that was only forgotten is lifted at the cut where it was done, which does not count. */
+  private static boolean isLifted(Erasure erasure) {
+    return erasure.liftedCut() > erasure.doneCut();
   }
 
   private SavedErasure with(String newText) {
@@ -53,13 +86,11 @@ public record SavedErasure(String dataset, int datasetId, String text, boolean r
 
   /**
    * Whether it is of that series' dataset, or stands in a later one with its name, which may have
-   * been restored from it. One that was only forgotten is lifted at the cut where it was done.
+   * been restored from it.
    */
   boolean reaches(Series series, Erasure parsed) {
     return series.name().equals(dataset)
-        && (isOfLaterNamesake(series)
-            ? parsed.liftedCut() <= parsed.doneCut()
-            : series.source().id() == datasetId);
+        && (isOfLaterNamesake(series) ? !isLifted(parsed) : series.source().id() == datasetId);
   }
 
   boolean isOfLaterNamesake(Series series) {

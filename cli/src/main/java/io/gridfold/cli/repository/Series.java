@@ -4,12 +4,16 @@ import io.gridfold.api.Service;
 import io.gridfold.cli.repository.HourObject.Fate;
 import io.gridfold.reading.Box;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a repository holds of one dataset. A later dataset of that name has another series.
@@ -21,6 +25,8 @@ import java.util.stream.Stream;
  * @param unrestored what its source had yet to get from a restore, as {@link
  *     io.gridfold.reading.Unrestored#text} gives it
  * @param quantity its source's, as {@link Service.DatasetInfo} has it
+ * @param trimmedMillis readings have aged out of it only before this. Where a release before 0.6.1
+ *     has not said so, it is the start of its oldest object
  */
 public record Series(
     String id,
@@ -31,7 +37,14 @@ public record Series(
     String tags,
     String unrestored,
     String quantity,
-    List<HourObject> objects) {
+    List<HourObject> objects,
+    @Nullable Long trimmedMillis) {
+  public Series {
+    if (trimmedMillis == null) {
+      trimmedMillis = startOf(objects.stream());
+    }
+  }
+
   static Series of(Service.DatasetInfo dataset, Sighting source, List<HourObject> objects) {
     return new Series(
         idFrom(Repository.randomName()),
@@ -42,7 +55,8 @@ public record Series(
         dataset.tags().text(),
         dataset.unrestored().text(),
         dataset.quantity(),
-        objects);
+        objects,
+        0L);
   }
 
   /** Short enough to type. */
@@ -61,40 +75,62 @@ public record Series(
         later.tags,
         later.unrestored,
         later.quantity,
-        Stream.concat(objects.stream(), later.objects.stream()).toList());
+        Stream.concat(objects.stream(), later.objects.stream()).toList(),
+        trimmedMillis);
   }
 
   Series with(List<HourObject> others) {
-    return with(deleted, others);
+    return with(deleted, others, trimmedBefore());
   }
 
-  private Series with(boolean isDeleted, List<HourObject> others) {
+  private Series with(boolean isDeleted, List<HourObject> others, long trimmed) {
     return new Series(
-        id, name, source, isDeleted, retentionMillis, tags, unrestored, quantity, others);
+        id, name, source, isDeleted, retentionMillis, tags, unrestored, quantity, others, trimmed);
   }
 
   Series replacedBy(Map<String, Rewriting.Replacement> byKey) {
     return with(objects.stream().flatMap(one -> one.replacedBy(byKey.get(one.key()))).toList());
   }
 
-  /** It still has all that it had at a cut from this time on, unless some was given up. */
-  public long keptFromMillis(long cut) {
-    return objects.stream()
-        .filter(object -> object.cut() <= cut)
-        .mapToLong(HourObject::keptFromMillis)
-        .min()
-        .orElse(Box.FOREVER);
+  public long trimmedBefore() {
+    return Objects.requireNonNull(trimmedMillis);
+  }
+
+  /** Without each object's readings before the time that is given for it. */
+  Series trimmedTo(ToLongFunction<HourObject> leastMillis) {
+    long trimmed = trimmedBefore();
+    var left = new ArrayList<HourObject>();
+    for (HourObject object : objects) {
+      long millis = Math.min(leastMillis.applyAsLong(object), object.untilMillis());
+      if (millis > object.keptFromMillis()) {
+        trimmed = Math.max(trimmed, millis);
+      }
+      if (millis < object.untilMillis()) {
+        left.add(object.keptFrom(millis));
+      }
+    }
+    return with(deleted, List.copyOf(left), trimmed);
+  }
+
+  /** The start of the oldest object that it has left of those that it had at a cut. */
+  public long startMillis(long cut) {
+    return startOf(objects.stream().filter(object -> object.cut() <= cut));
+  }
+
+  private static long startOf(Stream<HourObject> some) {
+    return some.mapToLong(HourObject::keptFromMillis).min().orElse(Box.FOREVER);
   }
 
   /** With the oldest times that an earlier backup has of it, and that have left since. */
   public Series reachingBackTo(Series earlier) {
-    long fromMillis = keptFromMillis(earlier.source.at().cut());
+    long fromMillis = Math.min(trimmedBefore(), startMillis(earlier.source.at().cut()));
     var byKey = new LinkedHashMap<String, HourObject>();
     Stream.concat(
             earlier.objects.stream().filter(object -> object.keptFromMillis() < fromMillis),
             objects.stream())
         .forEach(object -> byKey.putIfAbsent(object.key(), object));
-    return with(List.copyOf(byKey.values()));
+    return with(
+        deleted, List.copyOf(byKey.values()), Math.min(trimmedBefore(), earlier.trimmedBefore()));
   }
 
   public Series only(Predicate<HourObject> wanted) {
@@ -105,18 +141,15 @@ public record Series(
   public Stream<Series> livingPart() {
     return deleted
         ? Stream.empty()
-        : Stream.of(
-            with(
-                objects.stream()
-                    .filter(HourObject::isLiving)
-                    .map(object -> object.keptFrom(object.asideMillis()))
-                    .toList()));
+        : Stream.of(trimmedTo(object -> object.isLiving() ? object.asideMillis() : Box.FOREVER));
   }
 
   /** What a plain restore leaves out, if anything. */
   public Stream<Series> deletedPart() {
     List<HourObject> left = objects.stream().filter(object -> !object.isLiving()).toList();
-    return deleted || !left.isEmpty() ? Stream.of(with(true, left)) : Stream.empty();
+    return deleted || !left.isEmpty()
+        ? Stream.of(with(true, left, trimmedBefore()))
+        : Stream.empty();
   }
 
   /**
@@ -136,7 +169,8 @@ public record Series(
   }
 
   public Series asDeleted() {
-    return with(true, objects.stream().map(object -> object.with(Fate.DELETED)).toList());
+    return with(
+        true, objects.stream().map(object -> object.with(Fate.DELETED)).toList(), trimmedBefore());
   }
 
   /** Counts those too that are held twice, or are no longer kept in an hour that still is. */

@@ -103,7 +103,8 @@ class BackupFileTest {
     var saved = new FileReadings(file, new RestoreChoice());
     saved.plan(catalog -> new RestorePlan(catalog, Map.of(), false, true, 0));
     backUp(stream(20, 0));
-    String said = assertThrows(IOException.class, () -> saved.load(null, null, null)).getMessage();
+    String said =
+        assertThrows(IOException.class, () -> saved.load(null, null, null, null)).getMessage();
     assertTrue(said.contains("was replaced"), said);
   }
 

@@ -180,6 +180,89 @@ class ResumedRestoreIT {
     }
   }
 
+  /** Erases the reading of b, and stores two others in its place if asked to. */
+  private void correct(String dataset, boolean stores) throws Exception {
+    run("erase", dataset, "fix", "--sensor=b", "--to=2021-01-01T00:00:00Z", "--yes", "--wait")
+        .succeeded();
+    run("erase", dataset, "fix", "--lift").succeeded();
+    if (stores) {
+      String rows = "b,2020-01-02T00:00:00Z,1,2,10\nb,2020-01-02T00:00:01Z,1,2,20\n";
+      cluster.write(0, dataset, Samples.HEADER + rows);
+    }
+  }
+
+  private int sum(String dataset) throws Exception {
+    return cluster.totals(0, dataset).get("sum").asInt();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCorrectionInTheUnfinishedDatasetStays(boolean toFile) throws Exception {
+    cluster.write(0, "speed", Samples.HEADER + ROWS);
+    Path saved = backUp(toFile);
+    run("delete", "speed", "--yes").succeeded();
+    breakOff("/readings", 0, saved);
+    correct("speed", true);
+    run("restore", saved, "--merge").succeeded();
+    assertEquals(33, sum("speed"));
+  }
+
+  @Test
+  void aMergeThatUndoesAnErasureDoesSoAfterABreakToo() throws Exception {
+    cluster.write(0, "speed", Samples.HEADER + ROWS);
+    Path saved = backUp(true);
+    correct("speed", false);
+    breakOff("/readings", 0, saved);
+    run("restore", saved, "--merge").succeeded();
+    assertEquals(6, sum("speed"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCorrectionInTheSourceIsNamedUnlessTheFirstRunKnewIt(boolean knew) throws Exception {
+    cluster.write(0, "speed", Samples.HEADER + ROWS);
+    backUp(false);
+    if (knew) {
+      correct("speed", true);
+      backUp(false);
+    }
+    Path first;
+    try (Stream<Path> objects = Files.list(repository.resolve("readings/speed/2020-01"))) {
+      first = objects.sorted().findFirst().orElseThrow();
+    }
+    Path away = Files.move(first, dir.resolve("away"));
+    assertEquals(1, run("restore", repository, "--as=study", "--backup=1").status());
+    Files.move(away, first);
+    Object[] merge = {"restore", repository, "--dataset=speed", "--as=study", "--merge"};
+    if (!knew) {
+      correct("speed", true);
+      backUp(false);
+      var refused = run(merge);
+      assertEquals(1, refused.status());
+      assertTrue(refused.err().contains("its restore began, by fix."), refused.err());
+      correct("study", false);
+    }
+    run(merge).succeeded();
+    assertEquals(33, sum("study"));
+  }
+
+  @Test
+  void aPlainMergeTakesOnlyTheAwaitedTimesOfADeletedDatasetHoweverOftenItBreaksOff()
+      throws Exception {
+    cluster.write(0, "speed", Samples.HEADER + ROWS + "c,2020-01-01T00:30:00Z,1,2,500\n");
+    backUp(false);
+    run("delete", "speed", "--yes").succeeded();
+    cluster.write(0, "speed", Samples.HEADER + "d,2020-01-02T00:00:00Z,1,2,40\n");
+    backUp(false);
+    run("delete", "speed", "--yes").succeeded();
+    Path away = Files.move(repository.resolve("readings"), dir.resolve("away"));
+    assertEquals(1, run("restore", repository, "--backup=1", "--to=2020-01-01T00:10:00Z").status());
+    Files.move(away, repository.resolve("readings"));
+    breakOff("/readings", 0, repository);
+    run("restore", repository, "--merge").succeeded();
+    assertEquals(43, sum("speed"));
+  }
+
   @Test
   void aDryRunReadsEverythingBeforeItNamesADatasetThatExists() throws Exception {
     cluster.write(0, "speed", Samples.HEADER + ROWS);

@@ -126,7 +126,16 @@ class OneHistoryTest extends BackupRig {
 
   private static Series seenAt(Series own, String cluster, Moment at) {
     return new Series(
-        "other", "speed", new Sighting(cluster, at, 7, 0, 0), false, 0, "", "", "", own.objects());
+        "other",
+        "speed",
+        new Sighting(cluster, at, 7, 0, 0),
+        false,
+        0,
+        "",
+        "",
+        "",
+        own.objects(),
+        null);
   }
 
   @ParameterizedTest
