@@ -64,8 +64,9 @@ class TurnsTest {
     pass(50);
     Stream.generate(() -> write("d", 250)).limit(50).forEach(this::hasTurn);
     pass(50);
-    assertTrue(hasTurn(write("d", 235)));
-    assertFalse(hasTurn(write("d", 225)));
+    assertEquals(10, turnsOfTen(235));
+    // The 50 that were stored let two pass out of turn.
+    assertEquals(2, turnsOfTen(225));
   }
 
   @Test
@@ -110,6 +111,10 @@ class TurnsTest {
     assertTrue(hasTurn(write("other", 50), write("d", 60)));
     assertFalse(hasTurn(write("other", 50), write("d", 50)));
     assertFalse(hasTurn(write("d", 50), write("other", 50)));
+  }
+
+  private long turnsOfTen(long secondsOld) {
+    return Stream.generate(() -> write("d", secondsOld)).limit(10).filter(this::hasTurn).count();
   }
 
   /** Gives the writes, which are still open. */
