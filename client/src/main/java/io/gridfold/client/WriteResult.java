@@ -43,6 +43,21 @@ public record WriteResult(
       int attempts,
       long passedOver,
       long missing) {
+    this(accepted, cut, rejected, errors, expired, earliestCut, attempts, passedOver, missing, 0);
+  }
+
+  /** One that does not say which rows were erased. */
+  public WriteResult(
+      long accepted,
+      long cut,
+      long rejected,
+      List<BadRow> errors,
+      long expired,
+      long earliestCut,
+      int attempts,
+      long passedOver,
+      long missing,
+      long erased) {
     this(
         accepted,
         cut,
@@ -53,7 +68,7 @@ public record WriteResult(
         attempts,
         passedOver,
         missing,
-        0,
+        erased,
         List.of());
   }
 

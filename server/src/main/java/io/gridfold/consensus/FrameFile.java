@@ -30,21 +30,20 @@ final class FrameFile {
     private final AtomicFile draft;
     private final CRC32C crc = new CRC32C();
     private final long size;
+    private final int firstChecksum;
     private boolean used;
 
-    private Begun(AtomicFile draft, long size) {
+    private Begun(AtomicFile draft, StoredBody first) {
       this.draft = draft;
-      this.size = size;
+      size = (long) HEADER_BYTES + first.length();
+      firstChecksum = first.crc32c();
     }
 
     /** Null if there is no room. */
     static @Nullable Begun with(StoredBody body, Disk disk, String path) {
       Begun begun = null;
       try {
-        begun =
-            new Begun(
-                new AtomicFile(disk, path, path + "-next.new"),
-                (long) HEADER_BYTES + body.length());
+        begun = new Begun(new AtomicFile(disk, path, path + "-next.new"), body);
         write(begun.draft, body, begun.crc);
         begun.draft.sync();
         return begun;
@@ -79,6 +78,7 @@ final class FrameFile {
   /** The length of what {@link #read} found after the last sound frame. */
   private long tailBytes;
 
+  private int firstChecksum;
   private boolean whole;
   private @Nullable AtomicFile output;
   private @Nullable FileCheck check;
@@ -108,6 +108,10 @@ final class FrameFile {
     for (int length; (length = bodyLength(bytes, at)) > 0; at += HEADER_BYTES + length) {
       bodies.accept(bytes.range(at + HEADER_BYTES, at + HEADER_BYTES + length));
     }
+    if (at > 0) {
+      bytes.seek(Integer.BYTES);
+      firstChecksum = bytes.readInt();
+    }
     whole = at > 0 && at == size;
     tailBytes = size - at;
     boolean damaged =
@@ -115,6 +119,11 @@ final class FrameFile {
     return damaged
         ? new DamagedFileException(path, "the record at byte " + at + " fails its checksum")
         : null;
+  }
+
+  /** The first frame's, which tells this file from the one that it has replaced. */
+  int firstChecksum() {
+    return firstChecksum;
   }
 
   /** Whether {@link #read} found the file, and nothing in it but sound frames. */
@@ -171,6 +180,7 @@ final class FrameFile {
       return;
     }
     use(file, written, (long) HEADER_BYTES + body.length());
+    firstChecksum = body.crc32c();
   }
 
   /** The same with a draft and one more frame. False if somebody has deleted the draft. */
@@ -184,6 +194,7 @@ final class FrameFile {
     }
     begun.used = true;
     use(begun.draft, begun.crc, begun.size + HEADER_BYTES + body.length());
+    firstChecksum = begun.firstChecksum;
     return true;
   }
 

@@ -213,7 +213,7 @@ final class RaftLogFile {
     return readReached()[0];
   }
 
-  /** That index, and the log's length then, which releases before 0.6.1 left out. */
+  /** That index, and the log's length then. That is 0 if it was another file's, or left out. */
   private long[] readReached() {
     var last = new long[2];
     reach.read(
@@ -221,7 +221,10 @@ final class RaftLogFile {
         body -> {
           var bytes = new byte[last.length * Long.BYTES];
           body.readFully(bytes);
-          ByteBuffer.wrap(bytes).asLongBuffer().get(last);
+          var fields = ByteBuffer.wrap(bytes);
+          last[0] = fields.getLong();
+          last[1] =
+              fields.getInt() == log.firstChecksum() ? Integer.toUnsignedLong(fields.getInt()) : 0;
         });
     return last;
   }
@@ -235,8 +238,8 @@ final class RaftLogFile {
 
   /**
    * That of the log that was read, which ends at this index. A bad tail counts as torn only if
-   * {@code reach} ends just where that begins. Fewer bytes alone prove nothing, since a crash may
-   * come between replacing the two files.
+   * {@code reach} ends just where that begins. After a crash between replacing the two files, only
+   * the index counts.
    */
   Loss loss(long lastIndex) {
     long[] reached;
@@ -312,7 +315,11 @@ final class RaftLogFile {
   void reach(long index) {
     var body =
         StoredBody.ofBytes(
-            ByteBuffer.allocate(2 * Long.BYTES).putLong(index).putLong(log.size()).array());
+            ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(index)
+                .putInt(log.firstChecksum())
+                .putInt((int) log.size())
+                .array());
     if (reaching) {
       reach.append(body);
     } else {

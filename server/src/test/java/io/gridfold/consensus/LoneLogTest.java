@@ -68,6 +68,20 @@ class LoneLogTest {
   }
 
   @Test
+  void aCrashBetweenReplacingTheLogAndItsReachIsNoLoss() throws IOException {
+    write(SELF);
+    byte[] reach = Files.readAllBytes(folder.resolve("ledger/reach"));
+    Log log = open(SELF);
+    log.rewrite();
+    log.close();
+    assertTrue(Files.size(file) < sound.length);
+    Files.write(folder.resolve("ledger/reach"), reach);
+    var read = new RaftLogFile(new FileDisk(folder), RaftLogFile.LOG);
+    var _ = read.read();
+    assertEquals(RaftLogFile.Loss.NONE, read.loss(ENTRIES));
+  }
+
+  @Test
   void everyFlippedBitAndEveryCutStopsIt() throws IOException {
     write(SELF);
     for (int bit = 0; bit < 8 * sound.length; bit++) {
