@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a value that is missing from one that its record's schema has no field for. A later schema
- * may have renamed that field, so such a value is never 0, and its record is a fault. One thread
- * uses it.
+ * may have renamed that field, so such a value is not 0, and its record is a fault, unless the
+ * dataset may lack it. One thread uses it.
  */
 final class SchemaValues {
   /**
@@ -69,10 +69,12 @@ final class SchemaValues {
     long rejected = record.rejected();
     for (int at = 0; at < shares.size(); at++) {
       Parsed.Share share = shares.get(at);
-      if (lacks.causes.get(at) instanceof String cause && share.values() == 0) {
+      String dataset = datasets.get(at).dataset;
+      if (lacks.causes.get(at) instanceof String cause
+          && share.values() == 0
+          && !mayLack.contains(dataset)) {
         shares.set(at, new Parsed.Share(Rows.NONE, record.goodRows(), 0, share.quantity()));
-        String dataset = datasets.get(at).dataset;
-        if (errors.isEmpty() && !mayLack.contains(dataset)) {
+        if (errors.isEmpty()) {
           errors.add(
               new Parsed.BadRow(
                   1, cause + ". If it is meant to have no such value, give --may-lack " + dataset));

@@ -79,9 +79,11 @@ final class KeySensor {
     return key;
   }
 
-  /** A registry's prefix, and most binary numbers, have a control character. */
+  /** A registry's prefix, and most binary numbers, have a control character that no text has. */
   private static boolean isText(byte[] key) {
-    return new String(key, UTF_8).chars().noneMatch(c -> Character.isISOControl(c) || c == 0xfffd);
+    return new String(key, UTF_8)
+        .chars()
+        .noneMatch(c -> (Character.isISOControl(c) && "\t\r\n".indexOf(c) < 0) || c == 0xfffd);
   }
 
   private static Parsed.Share give(byte[] sensor, Parsed.Share share) {

@@ -54,7 +54,8 @@ final class SeenValues {
   SeenValues(InputOptions options, Set<String> mayLack) {
     datasets = options.all().stream().map(own -> own.dataset).toList();
     storesZeros = options.missing == Missing.ZERO;
-    var names = new StringBuilder(String.valueOf(options.rows));
+    // Under skip a topic is proven though it lacks some values, which would become zeros.
+    var names = new StringBuilder(storesZeros + " " + options.rows);
     for (int at = 0; at < datasets.size(); at++) {
       if (options.missing != Missing.FAIL && !mayLack.contains(datasets.get(at))) {
         awaited.set(at);

@@ -15,6 +15,10 @@ import io.gridfold.cli.binary.Records;
 import io.gridfold.cli.binary.RegistryStub;
 import io.gridfold.cli.data.Samples;
 import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.input.Input;
+import io.gridfold.input.row.InputFormat;
+import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.row.Parsed;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +97,9 @@ class KafkaSoundRecordsIT extends KafkaFixture {
         List<String> kept = Files.readAllLines(deadLetters(list));
         assertEquals(1, kept.size());
         assertTrue(kept.getFirst().contains("--may-lack speed-" + rule), kept.getFirst());
+        ingest.command().addAll(List.of("--group=again-" + rule, "--may-lack=speed-" + rule));
+        Gridfold.run(ingest, "").succeeded();
+        assertEquals(rule.equals("zero") ? 2 : 1, count("speed-" + rule));
       }
     }
   }
@@ -181,6 +188,26 @@ class KafkaSoundRecordsIT extends KafkaFixture {
     toEnd(live, "ships", "--sensor-from-key", "--integer-keys").succeeded();
     assertEquals(40, count("ships"));
     assertTrue(live.get(0, "/v1/datasets/ships/readings").body().contains("\n1094861636,"));
+  }
+
+  @Test
+  void aKeyWithATabOrALineEndIsText() {
+    for (String key : List.of("depot\tcar", "car\r")) {
+      byte[] value = Samples.json(1).getBytes(UTF_8);
+      Parsed read =
+          Input.parse(InputFormat.NDJSON, InputOptions.DEFAULTS, value, Long.MAX_VALUE / 2);
+      assertEquals(1, new KeySensor(false).give(key.getBytes(UTF_8), read).readings());
+    }
+  }
+
+  @Test
+  void namesThatWorkedUnderSkipVouchForNoZeros() throws Exception {
+    createTopic("switched");
+    send("switched", 0, 2);
+    toEnd(live, "switched", "--missing=skip").succeeded();
+    send("switched", List.of(stopped("a")));
+    assertFails("--may-lack switched", toEnd(live, "switched", "--missing=zero"));
+    assertEquals(2, count("switched"));
   }
 
   private int count(String dataset) throws Exception {
