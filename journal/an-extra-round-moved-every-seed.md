@@ -25,4 +25,4 @@ The last is the better design, and was chosen. It also gives the simulation its 
 
 ## One that turned sooner
 
-`aLateFeedAfterAFloodCostsNoQuery` turned with [the sharing of large reads](large-reads-by-token.md), from a p99 under 200 ms to 283. Of the seeds that were tried, 0.6.0 missed one in six, and the new code four in nine. With [the order of admission](the-order-of-admission.md) its own seed passes, but two of three miss.
+`aLateFeedAfterAFloodCostsNoQuery` turned with [the sharing of large reads](large-reads-by-token.md), from a p99 under 200 ms to 283. Of the seeds that were tried, 0.6.0 missed one in six, and the new code four in nine. With [the order of admission](the-order-of-admission.md) its own seed passes, but two of three missed. Since [some rows pass out of turn](bugs/small-sender-waits-for-a-backlog.md) those three pass, which is likelier chance than margin.

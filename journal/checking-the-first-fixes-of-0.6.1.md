@@ -201,3 +201,83 @@ Each repeats, passes its control, and shows on 0.6.0 too.
 - A longer retention that is sent twice is "the same retention again", which drops readings after a clock's jump.
 - A log that was born under a clock that ran ahead voids each `ledger/trusted` made before a start.
 - Not run: retention under clock jumps, 0.5.1's commands, and a nearly full zone's vote.
+
+## A test of the order of admission, whole seconds and smaller fixes
+
+The machine was busy, so rates mean little.
+
+**Found.** `small-sender-waits-for-a-backlog`, a regression: a small write ahead of a backlog gets 429 until the Java client gives up.
+
+**Held.**
+- A backlog of 100 to 300 senders, with probes that never resend, from 60 s ahead of the clock to 200 s old. Counts were exact. Punctual and early probes nearly all passed.
+- Three nodes, unevenly pinned senders, and the leader paused for 4 s: the backlog fell from 60 s to 5, and the count was exact.
+- An import beside queries and 20,000 live rows a second: no live write was refused.
+- Whole seconds, two seeds on three nodes: four producers out of order, milliseconds, gaps, resends, an erasure, a killed leader, and all killed. About 3,000 windows equalled the record of what was sent. No node had over nine slabs at a check.
+- `BatchWriter`, 243,000 readings in batches of 1 to 50,000: exactly the erased, expired and bad ones were reported, repeats included.
+- The scripts of bugs 71 and 54 (grids), and `csv-that-begins-again-gets-500`.
+
+**Only read.** The trimmer skips one entry and keeps its timer, so the next can trim. The room for regions was not run either.
+
+**Changed tests.**
+- `BatchWriterTest`, `MeasurementsTest`, `many-ids-end-a-smaller-node`: stricter.
+- `SharedGatewayTest`, `OrderedSendersTest`, the planted bug in `admin.txt`: refactored, as strict.
+- `TurnsTest.theOrderEndsWithTheOverload` lost an assertion on internal state, and keeps the one on behaviour.
+
+**Leads.**
+- At 90,000 live rows a second on one core, an import got 9% of live writes refused. So it did in one of two runs of 0.6.0. Repeat on a quiet machine.
+- With senders spread over 200 s, the overloaded flow stored about 85,000 rows a second, for 130,000 on 0.6.0. That is one pair of runs.
+- One token's regions now get three quarters of the room, even if it is alone.
+- `WriteResult` lost the public constructor of ten arguments that 0.6.0 had.
+- Turns ignore tokens, so one's backlog may shut another's out of a shared dataset.
+
+## An independent check of the last changes to the rules for starts
+
+**Found,** on real nodes with `trust-disks`. In both, two of three do not come back from a power cut, because a sound log is in doubt. No reading is lost. 0.6.0 and the controls hold.
+
+- `full-disk-doubts-a-sound-log`: a full disk deletes `ledger/reach`, and leaves a partial frame. Three of three timed runs; one untimed run held.
+- `cut-amid-a-compaction-doubts-a-sound-log`: the cut falls between replacing the log and `reach`, at a compaction or a start. Four of four aimed runs; the window is a few syncs wide.
+
+A power cut here is SIGKILL and erased vouchers, so no unsynced write was dropped.
+
+**Held,** one run each:
+
+- A lone node of `local` through 19 rounds of kills under writes: at random, just after a compaction, and on a full disk, with starts on the full disk. It began on 0.6.0's folder, and went back to 0.6.0 once. No false loss, and no count out of bounds.
+- A cluster that 0.6.0 grew from one, with its short `reach` records and `trust-disks`, through ten random power cuts under writes, one member staying away each time. One round ran 0.6.0 again.
+- `--absent` for a member that is dropped and returns on an empty folder. The word is spent, and the next reboot waits and says why. Given anew for a paused member, it counts, and is spent when that one resumes, which gave no stale count.
+- The scripts `damaged-trusted-log-counts-beside-an-empty-one --end` and `absent-is-spent-again-in-silence`.
+
+**Changed tests,** by reading.
+
+- `DamagedFolderIT.dropUncountedRecords` was not eased. The old helper stepped by 16 bytes through records of 24. The new one cuts at the same place, the first record with the highest index, and asserts the size. The test's assertions are unchanged.
+- The other changed tests were not read.
+
+**Leads,** by reading.
+
+- A former leader that truncates its log, and loses power before `reach` follows, has `lastIndex < reached`, and so counts as blank.
+- `--absent` for a member that was dropped, restarted outside the ledger and promoted again, all while the declaring node was down.
+- Not run: `ledger/trusted` from the future, and the move of three of five.
+
+## A test of the second fixes to feeds, pipes and `--sensors-file`
+
+All ran on real nodes and a real broker, with a mock registry. Each find showed at least twice, and has a control that passes.
+
+| script | against 0.6.0 |
+| --- | --- |
+| stopped-branch-loses-its-zeros | regression. The upgrade step makes it silent |
+| text-key-with-a-tab-stops-the-ingest | regression, with no upgrade step |
+| absent-values-fail-a-json-ingest | regression, with no upgrade step |
+| skips-proof-vouches-for-zeros | the same. A gap in the fix for added topics |
+
+**What held.**
+- Two ingests read two topics into a list under `zero`, while the leader of three nodes was killed, paused or stopped ten times, and one ingest restarted three times. Each dataset had exactly the 22,680 readings sent, and all were committed.
+- Avro rows of mixed kinds gave the readings of 0.6.0. So did nulls under `zero`, and empty snapshots under `skip`.
+- Nine outer objects with nested keys got the same answers as from 0.6.0.
+- Of eleven short pipes of snapshots, none fared worse than in 0.6.0. Those joined amid a row, a number or a printed snapshot stored all whole snapshots.
+- Six files for `--sensors-file`, in UTF-8 and UTF-16, with marks at the start, inside an id and from joining: each erased exactly its ids or was refused.
+
+**Changed tests.** `ErasureRulesIT` has two more refused lines, so it is stricter. No other line of a test was changed.
+
+**Leads left.**
+- Two sound but empty snapshots above a stray line are counted as bad rows too.
+- By reading: choices are kept by a union's type, so two fields of one union type share their branches.
+- Not run: schema ids that a registry lacks or learns late, folders put back amid a batch, aliases, Protobuf, a stop amid an outer object, and a group that goes on from 0.6.0's offsets.

@@ -67,6 +67,7 @@ That was taken for margin, and was mostly chance. The drill's client queues its 
 | that, and cells for side tails at once | 1 to 6 | 121, 166, 264 | **25, 39, 65** | 2 |
 | that, and a floor for late writes, whatever the queries do | 1 to 3 | 126, 140, 146 | 46, 79, 359 | 1 |
 | **today's,** with [the floor as it is](bugs/late-feed-never-catches-up.md) | 1 to 3 | 126, 141, 145 | 21, 402, 796 | 2 |
+| that, and [one row in 20 out of turn](bugs/small-sender-waits-for-a-backlog.md) | 1 to 3 | 125, 132, 150 | 25, 63, 168 | 0 |
 
 So the test's seed passes, and another change of timing can turn it again. Traces of each half second show two causes, and the order of admission is neither:
 

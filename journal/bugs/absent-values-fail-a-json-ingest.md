@@ -1,0 +1,11 @@
+# JSON that leaves its value out for a while fails an ingest (open)
+
+**Found by** an independent test of the fixes to the Kafka ingest. They caused it.
+
+**How it showed.** 500 records had a charge, and the last 150, of parked cars, had none. With `--missing skip --exit-at-end` the ingest exited with 1 and committed nothing. 0.6.0 commits all.
+
+**Cause.** Such a lull looks just like a value that has been renamed, which 0.6.0 commits unstored. A key that is there and null tells them apart, and an absent one does not.
+
+**Not fixed.** No reading is lost, and `--may-lack` ends it, as the changelog says. The group could remember its longest lull, but the first one would still fail.
+
+**Test.** `KafkaKnownIssuesIT.aLullOfAbsentValuesIsCommitted`.
