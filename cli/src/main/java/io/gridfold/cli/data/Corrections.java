@@ -9,6 +9,7 @@ import io.gridfold.reading.Periods;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Unrestored;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -40,24 +41,22 @@ final class Corrections {
   private final Set<String> applied = new TreeSet<>();
 
   Corrections(Gridfold client, RestoreReach reach, Listing listing) throws IOException {
-    List<String> datasets =
-        reach.plan().datasets().stream()
-            .filter(one -> !reach.ownMarks(one, listing).all().isEmpty())
-            .filter(one ->
-                RestoreCommand.persist(() -> client.erasures(one)).stream()
-                    .anyMatch(erasure -> erasure.liftedCut() > 0))
-            .toList();
-    if (datasets.isEmpty()) {
-      return;
-    }
-    Service.Catalog catalog = RestoreCommand.catalogOf(client);
-    for (String dataset : datasets) {
+    Service.Catalog catalog = null;
+    for (String dataset : reach.plan().datasets()) {
       Unrestored marks = reach.ownMarks(dataset, listing);
-      byDataset.put(
-          dataset,
-          new Lifted(
-              catalog.erasures(dataset).stream().filter(one -> one.liftedCut() > 0).toList(),
-              RestoreMarks.haveCreated(marks) ? Periods.NONE : marks.all()));
+      if (marks.all().isEmpty()) {
+        continue;
+      }
+      var lifted = new ArrayList<>(reach.saved().liftedAmid(marks));
+      if (RestoreCommand.persist(() -> client.erasures(dataset)).stream()
+          .anyMatch(one -> one.liftedCut() > 0)) {
+        catalog = catalog == null ? RestoreCommand.catalogOf(client) : catalog;
+        catalog.erasures(dataset).stream().filter(one -> one.liftedCut() > 0).forEach(lifted::add);
+      }
+      if (!lifted.isEmpty()) {
+        Periods spared = RestoreMarks.haveCreated(marks) ? Periods.NONE : marks.all();
+        byDataset.put(dataset, new Lifted(lifted, spared));
+      }
     }
   }
 

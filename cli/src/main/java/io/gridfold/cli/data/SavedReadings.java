@@ -4,6 +4,7 @@ import io.gridfold.api.Erasure;
 import io.gridfold.api.Service;
 import io.gridfold.cli.repository.Awaited;
 import io.gridfold.reading.Periods;
+import io.gridfold.reading.Unrestored;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,11 @@ interface SavedReadings {
   /** The times at which it may not load all that an earlier restore of these would have. */
   default Periods lacking(List<Awaited> sources) {
     return Periods.NONE;
+  }
+
+  /** The lifted erasures of the saved datasets that had one of these marks. */
+  default List<Erasure> liftedAmid(Unrestored marks) throws IOException {
+    return List.of();
   }
 
   /** The erasures of a source, lifted or not, that came after its cut. */

@@ -70,6 +70,10 @@ public record SavedErasure(String dataset, int datasetId, String text, boolean r
             .text());
   }
 
+  boolean isLifted() {
+    return isLifted(Erasure.parse(text));
+  }
+
   /** One that was only forgotten is lifted at the cut where it was done, which does not count. */
   private static boolean isLifted(Erasure erasure) {
     return erasure.liftedCut() > erasure.doneCut();
