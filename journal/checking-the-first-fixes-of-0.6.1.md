@@ -281,3 +281,34 @@ All ran on real nodes and a real broker, with a mock registry. Each find showed 
 - Two sound but empty snapshots above a stray line are counted as bad rows too.
 - By reading: choices are kept by a union's type, so two fields of one union type share their branches.
 - Not run: schema ids that a registry lacks or learns late, folders put back amid a batch, aliases, Protobuf, a stop amid an outer object, and a group that goes on from 0.6.0's offsets.
+
+## A check of the last fixes to restores, liftings and turns
+
+Restores ran on lone nodes, at 546ae642 and on 0.6.0, without load.
+
+**Found.** Both are regressions, repeat, and pass their controls.
+- `carried-mark-undoes-a-correction`: a new cluster finishes a restore whose mark came with a backup, and has 200 readings for 100.
+- `second-id-drops-a-correction`: one erasure under two ids keeps the source's corrections out, with a note.
+
+**Seen once, with no script.**
+- A restore of `--backup 1` that 0.6.0 began has no `-eCUT`. The new merge refuses it for an erasure that was made *before* it began. The upgrade step should say so.
+- A first run declares a standing erasure, and the source then lifts it and is corrected. The merge exits with 0 and "100 readings erased and not stored", where the manual promises 1. So does 0.6.0.
+- A resumed merge that undoes an erasure says that it "has not loaded" readings which the first run did load.
+
+**Held.**
+- Corrections in closed hours, in the source or the restored dataset. The refusal's advice works there.
+- A broken merge that undoes an erasure.
+- 0.6.0 finishes a mark with `-eCUT`. The two releases back up to one repository in turn, and restore each other's backups.
+- The two earlier scripts for late liftings.
+
+**Changed tests** (read, not run).
+- `BackupFileTest`, `OneHistoryTest`: one more argument, as strict.
+- `RecoveredErasuresTest`: stricter.
+- The plant `recover-erases-corrections` still plants its fault.
+- `TurnsTest`: as strict. The old assertion rightly fails, since 50 stored rows now earn 2.5. Ten of ten inside the band and exactly two outside still pin the band, and also the share.
+
+**Leads, only read.**
+- `Turns.spareRows` has no cap, so a long overload saves up a burst out of turn. Small writes can use it up before a larger one fits. A request to several datasets spends it even if another refuses.
+- `RestoredErasures.lacking` goes by id, so another rule under the same id passes.
+- Files have no `erasuresAfter`, so a later file may mix a correction.
+- Not tried: `trimmedMillis` with a real trim under both releases, nodes of both releases in one cluster, and the changes to `recover` and `BackupRun`.
