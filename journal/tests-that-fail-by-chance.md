@@ -44,3 +44,8 @@ The same faults ended a real node's warm-up early, with a warning.
 - Both limits were raised, and put back: a fault test may be replaced only by one as strict, and no run that was shown to be sound has reached either. Limits inside the scripts and the tests on real nodes were not compared with their usual times.
 - **`StoppedImportIT`,** by reading: after SIGTERM, `import` waits 200 ms for the thread that reads its pipe. If that thread has bytes in hand and gets no core for so long, they are neither sent nor counted. This was not seen.
 - Nothing ran with AVX-512.
+
+## An export's memory, a moment after its end
+
+`StreamTest.anExportWaitsForItsReaderAndThenDropsIt` failed once on a busy machine, with 4 MiB still leased. It waited for the export to be closed, and then read the memory at once. But an exchange that ends keeps its lease until the work that it awaits has come back, which is after the closing.
+The test now waits for the same 0 bytes, as the other tests of leases do, so a leak still fails it. The cause was found by reading, and the race was not staged. An independent reading agreed, and found no leak: the work is the queued callback of a cancelled wait for the socket.

@@ -245,7 +245,7 @@ class StreamTest {
       assertEquals(200, client.get(SPEED + "/readings").reply().status());
       eventually("the export is closed", () -> impatient.service.openExports.get() == 0);
       assertTrue(impatient.service.pages.get() < 2000, "pages fetched: " + impatient.service.pages);
-      assertEquals(0, impatient.server.memoryInUseBytes());
+      eventually("all is given back", () -> impatient.server.memoryInUseBytes() == 0);
     }
   }
 }
