@@ -4,6 +4,6 @@
 
 **Cause.** `.ci/run-tests` put SeaweedFS on its own `PATH`, which its caller `.ci/run` never saw. The shell that had run `.ci/run` until then already had it there.
 
-**Fix.** Both call `install_s3` in `.ci/install.sh`. `.ci/run` also asks for `strace` itself, which it had got only through `.ci/run-tests`.
+**Fix.** Both call `install_s3` in `.ci/install.sh`. `.ci/run` also installs `strace` and `nft`, which scripts use and it did not ask for.
 
 **Test.** `.ci/run`, from a fresh clone, with an empty cache and a plain `PATH`. That is how to try it before a merge.
