@@ -33,6 +33,13 @@ export function keep(file) {
   }
 }
 
+/** @type {(geometry: GeoJSON.Geometry | undefined) => boolean} */
+function needsRadius(geometry) {
+  return geometry?.type === "GeometryCollection"
+    ? [geometry.geometries].flat().some(needsRadius)
+    : !/Polygon/.test(geometry?.type ?? "");
+}
+
 /**
  * The geometries, radii and filters are left for the node to judge.
  * @param {File} file
@@ -60,7 +67,7 @@ export async function readDistricts(file) {
     const { id, properties, geometry } = given;
     const where = properties?.where;
     const name = nameOf(properties?.[key]) || nameOf(id) || `Feature ${i + 1}`;
-    const radius = properties?.radius ?? USUAL_RADIUS_METRES;
+    const radius = properties?.radius ?? (needsRadius(geometry) ? USUAL_RADIUS_METRES : null);
     /** @type {GeoJSON.Feature} */
     const feature = { type: "Feature", properties: { radius, where }, geometry };
     return {
@@ -70,8 +77,7 @@ export async function readDistricts(file) {
     };
   });
   const assumed = features.some(
-    ({ properties, geometry }) =>
-      (properties?.radius ?? null) === null && !/Polygon/.test(geometry.type),
+    ({ properties, geometry }) => (properties?.radius ?? null) === null && needsRadius(geometry),
   );
   const notes = [
     assumed ? `Lines and points without a "radius" reach ${USUAL_RADIUS_METRES} m.` : "",

@@ -7,6 +7,7 @@ import io.gridfold.region.Stroke;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class GeoJsonObject {
   /** The {@code coordinates} at some depth: a position at 1, a line at 2, and lists above. */
   record Nest(int depth, long[] cornersE7, List<Nest> inner) {}
+
+  private static final Pattern NO_RADIUS = Pattern.compile("[0. ]*+");
 
   String type = "";
   @Nullable String id;
@@ -88,6 +91,17 @@ final class GeoJsonObject {
       feature.radiusMetres = Outlines.metres(feature.radius);
     }
     return feature.radiusMetres;
+  }
+
+  /**
+   * A polygon's radius may ask for a margin, or be that of the circle which it already outlines.
+   */
+  void requireRadiusUsed() {
+    if (radius != null && radiusMetres == null && !NO_RADIUS.matcher(radius).matches()) {
+      throw new BadInputException(
+          "a polygon takes no radius; remove that property. For a margin around it, put it in a"
+              + " GeometryCollection with its outline as a LineString");
+    }
   }
 
   static List<GeoJsonObject> nonEmpty(@Nullable List<GeoJsonObject> geometries) {

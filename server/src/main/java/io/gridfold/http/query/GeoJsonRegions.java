@@ -270,6 +270,7 @@ final class GeoJsonRegions {
     }
     var strokes = new ArrayList<Stroke>();
     geometry.forEachStroke(feature, stroke -> strokes.add(leased(stroke)));
+    feature.requireRadiusUsed();
     // A name such as "Mitte" is the file's own property, unless there are tags that it may
     // misspell.
     if (feature.where != null

@@ -122,6 +122,8 @@ class RegionQueryTest {
           {'type':'Feature','properties':{'radius':1},'geometry':{'type':'LineString','coordinates':[[1,1],[9,9]]}} | 14
           {'type':'Feature','properties':{'radius':1},'geometry':{'type':'MultiLineString','coordinates':[[[1,0],[1,5]],[[179,1],[181,-1]]]}} | 50
           {'type':'Feature','properties':{'radius':1},'geometry':{'type':'GeometryCollection','geometries':[{'type':'Point','coordinates':[8,8]},{'type':'Polygon','coordinates':[SQUARE]}]}} | 15
+          {'type':'Feature','properties':{'radius':0},'geometry':{'type':'Polygon','coordinates':[SQUARE]}} | 7
+          {'type':'Feature','properties':{'radius':700000},'geometry':{'type':'GeometryCollection','geometries':[{'type':'Polygon','coordinates':[SQUARE]},{'type':'LineString','coordinates':SQUARE}]}} | 15
           """)
   void everyGeometryIsARegion(String body, int sum) {
     JsonNode regions = post("", body.replace("SQUARE", SQUARE)).ok().get("regions");
@@ -202,6 +204,8 @@ class RegionQueryTest {
           {'type':'Polygon','coordinates':[[[0,0],[1],[2,2]]]} | as numbers
           {'type':'Polygon','coordinates':[[[1491000,6894000],[1,1],[2,2]]]} | WGS 84
           {'type':'Point','coordinates':[1,1]} | property radius
+          {'type':'Feature','properties':{'radius':500},'geometry':{'type':'Polygon','coordinates':[[[0,0],[1,0],[1,1]]]}} | a polygon takes no radius
+          {'type':'Feature','properties':{'radius':'1 km'},'geometry':{'type':'GeometryCollection','geometries':[{'type':'MultiPolygon','coordinates':[[[[0,0],[1,0],[1,1]]]]}]}} | a polygon takes no radius
           {'type':'FeatureCollection'} | features
           {'type':'FeatureCollection','features':[{'type':'Feature','geometry':null}]} | index 0: it has no geometry
           {'type':'Feature','id':[],'geometry':null} | as the id
