@@ -45,16 +45,37 @@ A schema that lacks the position too may be another kind of event, or may have r
 | Trust any group that has got past a record | No. The name may have been changed since |
 | **Wait once, and put a digest of the names into the offsets** | Yes. Other members learn of it from there too |
 
-A schema that has the field counts as a match. Under `zero` the waiting records are held in memory, up to an eighth of the heap; under `skip` they are stored, and only the commit waits.
+A field that is there to be empty counts as a match: a schema's, a column, or a key that holds null. Under `zero` the waiting records are held in memory, up to an eighth of the heap; under `skip` they are stored, and only the commit waits.
 
-## Values that cease
+## Records with no value
 
-A producer of JSON may rename or wrap its values after they have worked. With no schema, that is the same as a feed whose value is rare.
+A producer of JSON may rename or wrap its values after they have worked. Three rounds of patches tried to tell that from a feed whose value is rare, by counting.
 
-| option | verdict |
+| patch | what an independent test then found |
 | --- | --- |
-| Hold the commits from 100 records with no value on | No. A value in every 2,000th record would hardly ever be committed |
-| **Hold them while the lull is over ten times the longest that this run has had** | Yes. A feed that always had values is held from the first such record, and a rare value only until its second. Holding loses nothing |
-| The same for each dataset of a list | No. A backlog is read partition by partition, and one may have only cars that report no charge. Such a run would fail though all is well |
+| Hold the commits while the lull is over ten times this run's longest | One unchanged producer in a thousand ended each lull. Nulls were taken for a renaming |
+| Keep a record that has none of the keys. Nulls are no lull | A wrapper with a `time` of its own got past. 150 parked cars failed a run that 0.6.0 passes |
+| Let under 100 records pass in a group that remembers no names | A timer's short runs committed a misspelt name |
 
-So one value of several that is renamed in JSON still shows only in the counts. Under `zero` a renamed one gives zeros until the names in the options change: holding those would hold up a jam.
+**The mistake was the same each time.** How many records lack a value says nothing of why, so each count had a sound feed on one side and a loss on the other. One rule now replaces them all, and looks only at the record and the names:
+
+> A value is missing only if its name has matched in this topic, and its record is a report: it has the value's empty field, or else a sensor, a time and a position.
+
+Until the name has matched, nothing is committed, from the first record on. A record that is no report is a dead letter, which neither stops the feed nor loses anything. That is how records of Avro were judged already, so the formats now agree. `BadRecordRatio` no longer knows of lulls.
+
+| further option | verdict |
+| --- | --- |
+| Count a record that is no report as bad, so that a wholly wrapped feed stops | No. A topic of mostly other events, or of heartbeats at night, would end an ingest that 0.6.0 runs |
+| Keep every record that gives no reading and has an unread number | No. A charge in one report of twelve would copy the other eleven to the file, since they have a heading. That is the feed for which `skip` exists |
+| Keep those with a key that has never stood beside a value | No. It needs each topic's keys in the offsets, and still copies a topic whose messages each carry one signal |
+| Let a group of 0.6.0 vouch for its names | No. It does not know them. Runs under `fail` now leave a proof too, so only an upgrade pays: one wait for one value |
+
+**Cost.** Events of another kind that share a key with the reports, such as the sensor, now become dead letters too, until `--may-lack` names every dataset. A wholly wrapped feed is kept record by record, where it was held up.
+
+## What cannot be told apart
+
+Take a topic whose messages each carry one signal, `{"sensor", "time", "lat", "lon", "soc"}` or the same with `"speed"`, and an ingest of `soc`. The cars stop reporting their charge, and only messages with `speed` follow. They must be committed, with no dead letter.
+
+Now take a producer that renames `soc` to `speed`, or to anything else. Its topic has the same bytes. Whatever keeps or holds the second does that to the first, for as long as the lull lasts. The count of lulls did catch the renaming, at exactly that price, and never for one value of a list or under `zero`.
+
+So a value that is renamed in JSON or line protocol, or moved deeper while the other keys stay, shows only in the counts. Kafka still has those records, and a new group with the new name reads them. `KafkaKnownIssuesIT.aValueThatIsRenamedInJsonIsStoredOrKept` shows it. A schema rules it out.

@@ -1,4 +1,4 @@
-# JSON that leaves its value out for a while fails an ingest (open)
+# JSON that leaves its value out for a while fails an ingest
 
 **Found by** an independent test of the fixes to the Kafka ingest. They caused it.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Such a lull looks just like a value that has been renamed, which 0.6.0 commits unstored. A key that is there and null tells them apart, and an absent one does not.
 
-**Not fixed.** No reading is lost, and `--may-lack` ends it, as the changelog says. The group could remember its longest lull, but the first one would still fail.
+**Fix.** Lulls are no longer counted. See [the decision](../what-holds-an-offset.md#records-with-no-value).
 
-**Test.** `KafkaKnownIssuesIT.aLullOfAbsentValuesIsCommitted`.
+**Cost.** A value that is renamed amid a feed of JSON is committed unstored again, as in 0.6.0. [Nothing tells the two apart](../what-holds-an-offset.md#what-cannot-be-told-apart).
+
+**Test.** `KafkaMissingValuesIT.aLullOfAbsentValuesIsCommitted`.

@@ -6,8 +6,8 @@
 
 **Cause.** A row with no value is passed over unread, and after one good record no number of those mattered.
 
-**Fix.** Commits wait while the latest run of records with no value is over ten times as long as any before it. See [the decision](../what-holds-an-offset.md).
+**Fix.** At first, commits waited during an unusual lull, which failed sound feeds. Now each such record is a dead letter. See [the decision](../what-holds-an-offset.md#records-with-no-value).
 
-**Cost.** A feed's first long lull holds its commits until the next value, and ends a run with `--exit-at-end` with 1, unless `--may-lack` names every dataset.
+**Cost.** A topic with other events on purpose needs `--may-lack` with every dataset.
 
-**Test.** `KafkaSoundRecordsIT.aFeedThatBeginsToHideItsValuesIsNotCommitted` fails without the fix.
+**Test.** `KafkaSoundRecordsIT.aFeedThatBeginsToHideItsValuesIsKeptWhole` fails without the fix.

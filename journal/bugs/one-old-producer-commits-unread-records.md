@@ -10,6 +10,6 @@
 
 **Cost.** A topic with such records on purpose needs `--may-lack` with every dataset.
 
-**What is left.** A wrapper that has one of the keys itself, such as `timestamp`, is guarded only by the lull.
+**A second fix.** A wrapper that had one of the keys itself, such as `timestamp`, still got past. Now a record with no value needs its sensor, time and position, [whatever that adds to the file](../what-holds-an-offset.md#records-with-no-value).
 
-**Test.** `KafkaMissingValuesIT.aRecordWithNoneOfTheKeysIsKept`.
+**Test.** `KafkaMissingValuesIT.aRecordWithNoneOfTheKeysIsKept` and `wrappedRecordsAreStoredOrKept`, and `RecordReaderTest.aReportWithNoValueHasItsOtherKeys`.

@@ -8,6 +8,6 @@
 
 **Fix.** If any offset of the group remembers names, a name in doubt is new, and holds the commits from the first record. Dropping the allowance would be simpler, but would fail the first runs of an upgraded timer whose value is rare.
 
-**What is left.** A group that remembers no names keeps the allowance, with a warning in each run: one of 0.6.0, or one that has only run under `fail`.
+**A second fix.** A group that remembered no names kept the allowance: one of 0.6.0, or one that had only run under `fail`. It is now gone, and runs under `fail` remember their names. After an upgrade, a timer whose value is rare stores its readings, but exits with 1 until the first value comes.
 
-**Test.** `KafkaMissingValuesIT.aShortRunDoesNotCommitPastAChangedName`.
+**Test.** `KafkaMissingValuesIT.aShortRunDoesNotCommitPastAChangedName`, `aShortRunCommitsNothingUnderAMisspeltName` and `aNameThatWorkedUnderFailNeedsNoValueUnderSkip`.

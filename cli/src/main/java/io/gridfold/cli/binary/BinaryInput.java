@@ -43,7 +43,6 @@ public final class BinaryInput {
    * SoundRecordException} if something else stands in the way.
    */
   public Parsed parse(byte[] record, Origin origin, long nowMillis) {
-    values.beginRecord();
     String doubt = decoder.doubt(record);
     if (doubt == null) {
       return read(record, origin, nowMillis);
@@ -79,11 +78,6 @@ public final class BinaryInput {
     byte[] json = text.toByteArray();
     InputFormat format = json[0] == '[' ? InputFormat.JSON : format();
     return values.judge(schema, Input.parse(format, options, json, nowMillis));
-  }
-
-  /** Whether the last record's schema has a field for the value of the dataset at some place. */
-  public boolean hasMetValueField(int share) {
-    return values.declares(share);
   }
 
   /**

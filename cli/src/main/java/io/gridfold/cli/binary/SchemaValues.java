@@ -5,7 +5,6 @@ import io.gridfold.input.row.Missing;
 import io.gridfold.input.row.Parsed;
 import io.gridfold.reading.Rows;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -22,30 +21,20 @@ final class SchemaValues {
    * What one schema lacks.
    *
    * @param causes for each dataset, null if its value has a field
-   * @param declared the datasets whose value it names itself
+   * @param declared the mask of the datasets whose value it names itself
    * @param isReading whether it has a sensor, a time and a position, unlike another kind of event
    */
-  private record Lacks(List<@Nullable String> causes, BitSet declared, boolean isReading) {}
+  private record Lacks(List<@Nullable String> causes, int declared, boolean isReading) {}
 
   private final InputOptions options;
   private final List<InputOptions> datasets;
   private final Set<String> mayLack;
   private final IdentityHashMap<Shape, Lacks> known = new IdentityHashMap<>();
-  private final BitSet declared = new BitSet();
 
   SchemaValues(InputOptions options, Set<String> mayLack) {
     this.options = options;
     this.mayLack = mayLack;
     datasets = options.all();
-  }
-
-  void beginRecord() {
-    declared.clear();
-  }
-
-  /** Whether this record's schema has a field for the value of the dataset at some place. */
-  boolean declares(int share) {
-    return declared.get(share);
   }
 
   boolean lacksAny(Shape schema) {
@@ -60,10 +49,6 @@ final class SchemaValues {
       return record;
     }
     Lacks lacks = known.computeIfAbsent(schema, this::of);
-    declared.or(lacks.declared);
-    if (record.goodRows() == 0) {
-      return record;
-    }
     var shares = new ArrayList<>(record.shares());
     var errors = new ArrayList<>(record.errors());
     long rejected = record.rejected();
@@ -71,6 +56,7 @@ final class SchemaValues {
       Parsed.Share share = shares.get(at);
       String dataset = datasets.get(at).dataset;
       if (lacks.causes.get(at) instanceof String cause
+          && record.goodRows() > 0
           && share.values() == 0
           && !mayLack.contains(dataset)) {
         shares.set(at, new Parsed.Share(Rows.NONE, record.goodRows(), 0, share.quantity()));
@@ -87,16 +73,17 @@ final class SchemaValues {
         rejected,
         errors,
         record.passedOver(),
-        !lacks.declared.isEmpty(),
+        false,
+        record.valueFields() | lacks.declared,
         record.valuelessKeys());
   }
 
   private Lacks of(Shape schema) {
     var causes = new ArrayList<@Nullable String>();
-    var named = new BitSet();
+    int named = 0;
     for (InputOptions own : datasets) {
       var wanted = new WantedNames(own);
-      named.set(causes.size(), wanted.hasValueField(schema));
+      named |= wanted.hasValueField(schema) ? 1 << causes.size() : 0;
       causes.add(wanted.lackOfValue(schema));
     }
     return new Lacks(causes, named, new WantedNames(options).hasAllButValue(schema));

@@ -5,9 +5,9 @@ import java.io.IOException;
 
 /**
  * Tells a run with the wrong options from one that meets some bad records. While nine records in
- * ten are bad, or the values have ceased or never come, or every reading has expired, as with a
- * wrong unit of time, the run commits nothing, so a corrected run reads them again. That goes for
- * the whole run, and for a long stretch of its latest records. One thread uses it.
+ * ten are bad, or every reading has expired, as with a wrong unit of time, the run commits nothing,
+ * so a corrected run reads them again. That goes for the whole run, and for a long stretch of its
+ * latest records. One thread uses it.
  */
 final class BadRecordRatio {
   /** Fewer do not hold up a group that has worked before. */
@@ -17,8 +17,6 @@ final class BadRecordRatio {
 
   /** A backlog may start with a burst of bad records, and still be mostly good. */
   private static final int ENOUGH = 10_000;
-
-  private static final int LULL_FACTOR = 10;
 
   private final boolean keepsGoing;
   private long good;
@@ -36,17 +34,12 @@ final class BadRecordRatio {
   /** Since the last good record. */
   private long liveExpired;
 
-  /** The records with no value since the last that had one, and the most in any earlier lull. */
-  private long lull;
-
-  private long longestLull;
-
   BadRecordRatio(boolean keepsGoing) {
     this.keepsGoing = keepsGoing;
   }
 
   void good() {
-    endLull();
+    vouchForValueless();
     good++;
     liveExpired = 0;
     thinOutStretch();
@@ -58,7 +51,7 @@ final class BadRecordRatio {
    * @param isLive whether it was sent during this run, and so is no part of a backlog
    */
   void expired(boolean isLive) {
-    endLull();
+    vouchForValueless();
     expired++;
     liveExpired += isLive ? 1 : 0;
     thinOutStretch();
@@ -67,20 +60,16 @@ final class BadRecordRatio {
   /**
    * Counts a record that {@code missing=skip} has passed over. Once some record has had a value, it
    * is as sound as that one.
-   *
-   * @param isAllowed whether a value's field is there to be empty, or the feed may lack all
    */
-  void valueless(boolean isAllowed) {
+  void valueless() {
     valueless++;
-    lull += isAllowed ? 0 : 1;
     if (!hasHadNoValue()) {
       thinOutStretch();
     }
   }
 
-  /** Whether so many records with no value for some dataset, ever, hold up the commits. */
-  boolean awaitsValue(long records, boolean groupHasRead) {
-    return !keepsGoing && records >= (groupHasRead ? ENOUGH_WHEN_IDLE : 1);
+  boolean keepsGoing() {
+    return keepsGoing;
   }
 
   void bad(String cause) {
@@ -89,10 +78,8 @@ final class BadRecordRatio {
   }
 
   /** The first value shows that the records without one were sound. */
-  private void endLull() {
+  private void vouchForValueless() {
     othersInStretch += hasHadNoValue() ? valueless : 0;
-    longestLull = Math.max(longestLull, lull);
-    lull = 0;
   }
 
   private void thinOutStretch() {
@@ -106,7 +93,6 @@ final class BadRecordRatio {
     int least = groupHasRead ? FEW : 1;
     return !keepsGoing
         && (hasTurnedBad()
-            || (isLullUnusual() && awaitsValue(lull, groupHasRead || !hasHadNoValue()))
             || hasTurnedExpired()
             || (isMostlyBad() ? bad >= least : good == 0 && expired >= least));
   }
@@ -130,12 +116,6 @@ final class BadRecordRatio {
     if (hasTurnedBad()) {
       return failure(badInStretch, othersInStretch, causeOfStretch);
     }
-    if (isLullUnusual() && (isMostlyBad() ? lull > bad : lull >= ENOUGH_WHEN_IDLE)) {
-      return new IOException(
-          ("stopped without committing, since none of %s had a value. Correct --value and run it"
-                  + " again, or name every dataset in --may-lack if they have none")
-              .formatted((hasHadNoValue() ? "" : "the last ") + Progress.count(lull, "record")));
-    }
     if (!isMostlyBad()) {
       return new IOException(
           ("stopped without committing, since the readings of %s are all past the dataset's retention."
@@ -154,19 +134,9 @@ final class BadRecordRatio {
                 Progress.count(bad, "bad record"), Progress.count(good, "good one"), firstCause));
   }
 
-  /** Whether the latest records have expired or lost their values, if too few to stop the run. */
+  /** Whether the latest records have expired, if too few to stop the run. */
   boolean mayBeTurning() {
-    return !keepsGoing && (liveExpired > 0 || isLullUnusual());
-  }
-
-  /** Whether the latest record has made that sure enough to be told. */
-  boolean hasJustLostValues() {
-    return !keepsGoing && lull == Math.max(ENOUGH_WHEN_IDLE, LULL_FACTOR * longestLull + 1);
-  }
-
-  /** Only its own earlier lulls tell a feed whose value is rare from one that has renamed it. */
-  private boolean isLullUnusual() {
-    return lull > LULL_FACTOR * longestLull;
+    return !keepsGoing && liveExpired > 0;
   }
 
   /** Whether enough records were read to show that the options are right. */

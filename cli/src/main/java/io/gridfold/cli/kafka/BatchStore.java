@@ -25,7 +25,10 @@ record BatchStore(Holdings holdings, RecordForm form, List<RecordWriter> writers
    * @param refusal why a dataset took none of some record's lines, if so
    */
   record Stored(
-      List<Parsed> records, List<RecordWriter.Outcome> outcomes, @Nullable String refusal) {}
+      RecordReader reader,
+      List<Parsed> records,
+      List<RecordWriter.Outcome> outcomes,
+      @Nullable String refusal) {}
 
   BatchStore(Holdings holdings, RecordForm form, Gridfold cluster) {
     this(
@@ -45,7 +48,7 @@ record BatchStore(Holdings holdings, RecordForm form, List<RecordWriter> writers
           holdings.targets().forEach(Target::refresh);
           reader = form.reader(holdings.targets(), true);
         }
-        seen.add(record.topic(), read(reader, record, nowMillis), reader);
+        seen.add(record.topic(), read(reader, record, nowMillis));
       }
     }
   }
@@ -115,7 +118,7 @@ record BatchStore(Holdings holdings, RecordForm form, List<RecordWriter> writers
     for (ConsumerRecord<byte[], byte[]> record : records) {
       Parsed read = read(reader, record, nowMillis);
       if (isFirst) {
-        holdings.values().add(record.topic(), read, reader);
+        holdings.values().add(record.topic(), read);
       }
       if (form.keys() instanceof KeySensor keys) {
         read = keys.give(record.key(), read);
@@ -132,7 +135,7 @@ record BatchStore(Holdings holdings, RecordForm form, List<RecordWriter> writers
       }
     }
     writers.forEach(RecordWriter::sendRest);
-    return new Stored(all, writers.stream().map(RecordWriter::flush).toList(), refusal);
+    return new Stored(reader, all, writers.stream().map(RecordWriter::flush).toList(), refusal);
   }
 
   private Parsed read(RecordReader reader, ConsumerRecord<byte[], byte[]> record, long nowMillis) {

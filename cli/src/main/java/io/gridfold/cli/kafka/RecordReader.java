@@ -5,6 +5,7 @@ import io.gridfold.cli.binary.Origin;
 import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.input.Input;
 import io.gridfold.input.export.ExportStart;
+import io.gridfold.input.row.Field;
 import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Parsed;
@@ -47,9 +48,14 @@ record RecordReader(InputOptions options, @Nullable BinaryInput binary) {
         "the record has no reading, only lines that --skip covers or that look like titles or comments");
   }
 
-  /** Whether the last record's schema has a field for the value of the dataset at some place. */
-  boolean hasMetValueField(int share) {
-    return binary != null && binary.hasMetValueField(share);
+  /**
+   * Whether a record that was passed over shows that its values are merely missing: a value's field
+   * is there to be empty, or all other fields are where the options say. If not, it may be wrapped
+   * in another object, or be an event of another kind.
+   */
+  boolean isEmptyReport(Parsed record) {
+    return record.valueFields() != 0
+        || (options.missingKeysBeside(record.valuelessKeys()) & ~Field.TAGS) == 0;
   }
 
   /** The options are at fault and the record is sound, so the ingest must not get past it. */
@@ -125,7 +131,7 @@ record RecordReader(InputOptions options, @Nullable BinaryInput binary) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Parsed(Parsed.join(above).shares(), 1, List.of(fault), 0, false, 0);
+    return new Parsed(Parsed.join(above).shares(), 1, List.of(fault), 0, false, 0, 0);
   }
 
   /** If not, the record is one object printed over several lines, or that line is broken. */

@@ -4,7 +4,6 @@ import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.cli.data.Uploader;
 import io.gridfold.cli.data.ValueCounts;
-import io.gridfold.input.row.Field;
 import io.gridfold.input.row.Parsed;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,8 +28,8 @@ final class RecordSink {
   private static final int HEAP_PER_HELD = 8;
 
   private static final String UNREAD =
-      "the record has none of the keys that are read. If it is meant to have no reading, name every"
-          + " dataset in --may-lack";
+      "the record has no value, and lacks the key of its sensor, time or position too. If it is"
+          + " meant to have no reading, name every dataset in --may-lack";
 
   private final BatchStore store;
   private final SeenValues seen;
@@ -93,7 +92,7 @@ final class RecordSink {
     batchBytes = 0;
     store.preview(unread.subList(heldRecords, unread.size()));
     // A misspelt name would give zeros, which no later run could correct.
-    if (seen.storesZeros && seen.doubtedRecords() > 0) {
+    if (seen.storesZeros && seen.hasDoubts()) {
       if (heldRecords == 0 && !unread.isEmpty()) {
         Progress.say("nothing is stored until a record has a value for " + seen.doubted());
       }
@@ -143,7 +142,7 @@ final class RecordSink {
       }
       passedOver += parsed.passedOver();
       countValues(parsed);
-      count(taken.get(at), parsed, refusals, storedNow + erasedNow == 0);
+      count(taken.get(at), batch.reader(), parsed, refusals, storedNow + erasedNow == 0);
     }
   }
 
@@ -190,6 +189,7 @@ final class RecordSink {
 
   private void count(
       ConsumerRecord<byte[], byte[]> record,
+      RecordReader reader,
       Parsed parsed,
       List<String> refusals,
       boolean allExpired) {
@@ -205,16 +205,9 @@ final class RecordSink {
     }
     boolean isUnread = false;
     if (badRows == 0 && goodRows == 0 && parsed.goodRows() > 0) {
-      boolean isAllowed =
-          parsed.hasColumns()
-              || (parsed.valuelessKeys() & Field.VALUE.bit()) != 0
-              || store.form().mayLack().size() == parsed.shares().size();
-      isUnread = !isAllowed && parsed.valuelessKeys() == 0;
-      badRatio.valueless(isAllowed);
-      if (badRatio.hasJustLostValues()) {
-        Progress.say(
-            "warning: the latest records have no value, so none is committed until one has");
-      }
+      badRatio.valueless();
+      isUnread =
+          !reader.isEmptyReport(parsed) && store.form().mayLack().size() < parsed.shares().size();
     }
     // An event of another kind has no bad row, but is kept too.
     if (parsed.errors().isEmpty() && refusals.isEmpty() && !isUnread) {

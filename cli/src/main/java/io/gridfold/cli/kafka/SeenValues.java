@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which datasets' values have been seen under their names, in a record or in a schema. Until then a
+ * Which datasets' values have been seen under their names, if only as an empty field. Until then a
  * missing value may as well be a misspelt name. A group's offsets remember it, so a feed whose
  * value is rare waits only once. A name that works in one topic does not vouch for another. One
  * thread uses it.
@@ -27,8 +27,8 @@ final class SeenValues {
   private final class Topic {
     final BitSet unseen = (BitSet) awaited.clone();
 
-    /** Its good records while some value was unseen. */
-    long records;
+    /** Whether it has had a good record while some value was unseen. */
+    boolean hasRecords;
 
     boolean hasHadValue;
 
@@ -48,7 +48,6 @@ final class SeenValues {
   private final BitSet awaited = new BitSet();
   private final BitSet seenInAny = new BitSet();
   private final Map<String, Topic> topics = new HashMap<>();
-  private boolean hasMetProof;
 
   /** It does not wait for the values of the datasets that a feed may lack. */
   SeenValues(InputOptions options, Set<String> mayLack) {
@@ -57,7 +56,7 @@ final class SeenValues {
     // Under skip a topic is proven though it lacks some values, which would become zeros.
     var names = new StringBuilder(storesZeros + " " + options.rows);
     for (int at = 0; at < datasets.size(); at++) {
-      if (options.missing != Missing.FAIL && !mayLack.contains(datasets.get(at))) {
+      if (options.constantE6 == null && !mayLack.contains(datasets.get(at))) {
         awaited.set(at);
         names.append('\n').append(at).append(options.all().get(at).names.wanted(Field.VALUE));
       }
@@ -72,14 +71,14 @@ final class SeenValues {
     return topics.computeIfAbsent(name, _ -> new Topic());
   }
 
-  void add(String topicName, Parsed record, RecordReader reader) {
+  void add(String topicName, Parsed record) {
     Topic topic = topic(topicName);
     if (topic.unseen.isEmpty()) {
       return;
     }
-    topic.records += record.goodRows() > 0 ? 1 : 0;
+    topic.hasRecords |= record.goodRows() > 0;
     for (int at = 0; at < datasets.size(); at++) {
-      if (record.shares().get(at).values() > 0 || reader.hasMetValueField(at)) {
+      if (record.shares().get(at).values() > 0 || (record.valueFields() & (1 << at)) != 0) {
         topic.unseen.clear(at);
         topic.hasHadValue = true;
         seenInAny.set(at);
@@ -94,16 +93,10 @@ final class SeenValues {
 
   /** Takes the {@link #proof} of this run or another, which may have had other names. */
   void trust(String topic, String proof) {
-    hasMetProof = true;
     if (proof.equals(digest)) {
       topic(topic).unseen.clear();
       seenInAny.or(awaited);
     }
-  }
-
-  /** If so, a name that is still in doubt is new to the group, or its topic is. */
-  boolean hasMetProof() {
-    return hasMetProof;
   }
 
   /** Whether a topic's records must be looked at before they are stored. */
@@ -111,15 +104,15 @@ final class SeenValues {
     return storesZeros && !topic(topic).unseen.isEmpty();
   }
 
-  /** The records that have lacked a value which is still in doubt. */
-  long doubtedRecords() {
-    return topics.values().stream().filter(Topic::isDoubted).mapToLong(one -> one.records).sum();
+  /** Whether any record has lacked a value which is still in doubt. */
+  boolean hasDoubts() {
+    return topics.values().stream().anyMatch(one -> one.hasRecords && one.isDoubted());
   }
 
   /** The datasets of those values, as a list. */
   private String doubtedDatasets() {
     return topics.values().stream()
-        .filter(one -> one.records > 0)
+        .filter(one -> one.hasRecords)
         .flatMapToInt(Topic::doubted)
         .distinct()
         .sorted()
@@ -133,7 +126,7 @@ final class SeenValues {
         + (topics.size() == 1
             ? ""
             : topics.keySet().stream()
-                .filter(name -> topic(name).records > 0 && topic(name).isDoubted())
+                .filter(name -> topic(name).hasRecords && topic(name).isDoubted())
                 .sorted()
                 .collect(Collectors.joining(",", " in topic ", "")));
   }

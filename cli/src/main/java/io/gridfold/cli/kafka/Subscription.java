@@ -92,9 +92,7 @@ record Subscription(
   }
 
   private boolean awaitsValue() {
-    return sink.holdsRecords()
-        || badRatio.awaitsValue(
-            sink.seen().doubtedRecords(), group.hasRead() && !sink.seen().hasMetProof());
+    return sink.holdsRecords() || (sink.seen().hasDoubts() && !badRatio.keepsGoing());
   }
 
   private boolean isSettled(boolean hasCaughtUp) {

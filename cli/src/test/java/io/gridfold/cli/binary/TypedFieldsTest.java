@@ -5,7 +5,6 @@ import static io.gridfold.cli.binary.Records.read;
 import static io.gridfold.cli.binary.Written.avro;
 import static io.gridfold.cli.binary.Written.message;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -154,8 +153,8 @@ class TypedFieldsTest {
     BinaryInput input =
         ofAvro("value", "{\"type\":\"array\",\"items\":\"double\"}")
             .input(Records.options("value=value.1 missing=zero", Tags.NONE));
-    var _ = input.parse(avro("a", TIME, 1.0, 2.0, 1L, 3.0, 0L), Origin.NONE, TIME);
-    assertFalse(input.hasMetValueField(0));
+    var read = input.parse(avro("a", TIME, 1.0, 2.0, 1L, 3.0, 0L), Origin.NONE, TIME);
+    assertEquals(0, read.valueFields());
   }
 
   @ParameterizedTest

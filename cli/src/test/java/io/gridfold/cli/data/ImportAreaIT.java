@@ -24,16 +24,19 @@ class ImportAreaIT {
       Result refused = load(node, "fail", Samples.csv(0, 10) + STRAY);
       assertEquals(1, refused.status());
       assertTrue(refused.err().contains("\"lost\" at 2023-11-14T22:13:20Z"), refused.err());
-      String said = load(node, "skip", Samples.csv(0, 10) + STRAY).succeeded();
-      assertTrue(said.contains("1 reading outside the token's area"), said);
       var client = node.asAdmin(io.gridfold.client.Gridfold.at(List.of(node.url()))).build();
-      assertEquals(
-          10,
-          client
-              .request("GET", "/v1/datasets/town/aggregate", null)
-              .at("/windows/0/count")
-              .asInt());
+      assertEquals(10, count(client));
+      String said = load(node, "skip", Samples.csv(0, 20) + STRAY).succeeded();
+      assertTrue(said.contains("1 reading outside the token's area"), said);
+      assertEquals(20, count(client));
     }
+  }
+
+  private static int count(io.gridfold.client.Gridfold client) {
+    return client
+        .request("GET", "/v1/datasets/town/aggregate", null)
+        .at("/windows/0/count")
+        .asInt();
   }
 
   private static Result load(SecuredNode node, String onError, String csv) throws Exception {

@@ -37,23 +37,16 @@ class BadRecordRatioTest {
       } else if (record % 100 == 99) {
         ratio.bad("junk");
       } else {
-        ratio.valueless(false);
+        ratio.valueless();
       }
-      assertEquals(record < 2000, ratio.isNearlyAll(false), "at " + record);
+      assertEquals(record >= 99 && record < 2000, ratio.isNearlyAll(false), "at " + record);
     }
   }
 
   @Test
-  void aFeedWhoseValuesCeaseIsHeldUpUntilOneComes() {
+  void aLullOfAnyLengthHoldsNothingUp() {
     add(100, 0);
-    ratio.valueless(false);
-    assertTrue(ratio.mayBeTurning());
-    IntStream.range(1, 20_000).forEach(_ -> ratio.valueless(false));
-    assertTrue(ratio.isNearlyAll(true));
-    assertFalse(ratio.isSettled(true));
-    assertTrue(ratio.failure().getMessage().contains("the last 20,000 records"));
-    add(1, 0);
-    IntStream.range(0, 100_000).forEach(_ -> ratio.valueless(false));
+    IntStream.range(0, 100_000).forEach(_ -> ratio.valueless());
     assertFalse(ratio.isNearlyAll(true) || ratio.mayBeTurning());
   }
 

@@ -211,7 +211,7 @@ class KafkaFormatsIT extends KafkaFixture {
     createTopic("misnamed");
     send("misnamed", 0, 20);
     assertFails(
-        "none of 20 records had a value",
+        "no record has had a value for p,q",
         Gridfold.run(ofList("misnamed", "p,q", "--value=x,y"), ""));
     assertEquals(0, committed(group("p,q")));
     Gridfold.run(ofList("misnamed", "p,q", "--value=value,value"), "").succeeded();

@@ -16,39 +16,16 @@ import org.junit.jupiter.api.Test;
 /** Each is expected to fail, so it counts as skipped. It fails once its promise holds. */
 class KafkaKnownIssuesIT extends KafkaFixture {
   @Test
-  void wrappedRecordsAreStoredOrKept() throws Exception {
-    createTopic("wrapped");
-    send("wrapped", records(200, n -> n % 10 >= 8 ? Samples.json(n) : wrapped(n)));
-    var _ = toEnd(live, "wrapped", "--missing=skip");
-    Path letters = dir.resolve("gridfold-wrapped.rejected.ndjson");
+  void aValueThatIsRenamedInJsonIsStoredOrKept() throws Exception {
+    createTopic("renamed");
+    send("renamed", 0, 10);
+    toEnd(live, "renamed", "--missing=skip").succeeded();
+    send("renamed", records(200, n -> Samples.json(10 + n).replace("value", "kmh")));
+    var _ = toEnd(live, "renamed", "--missing=skip");
+    Path letters = dir.resolve("gridfold-renamed.rejected.ndjson");
     long kept = Files.exists(letters) ? Files.readAllLines(letters).size() : 0;
-    long stored = live.totals(0, "wrapped").get("count").asLong();
-    expectBroken(0, Math.max(0, committed(group("wrapped")) - stored - kept));
-  }
-
-  @Test
-  void aShortRunCommitsNothingUnderAMisspeltName() throws Exception {
-    createTopic("short");
-    send("short", 0, 2);
-    toEnd(live, "short").succeeded();
-    send("short", 2, 20);
-    var _ = toEnd(live, "short", "--missing=skip", "--value=valeu");
-    expectBroken(2, committed(group("short")));
-  }
-
-  @Test
-  void aLullOfAbsentValuesIsCommitted() throws Exception {
-    createTopic("lull");
-    send("lull", 0, 500);
-    toEnd(live, "lull", "--missing=skip").succeeded();
-    send("lull", records(150, n -> Samples.json(n).replaceFirst(",\"value\":\\d+", "")));
-    var _ = toEnd(live, "lull", "--missing=skip");
-    Samples.assertHolds(500, live, 0, "lull");
-    expectBroken(650, committed(group("lull")));
-  }
-
-  private static String wrapped(int n) {
-    return "{\"time\":1767600000000,\"payload\":" + Samples.json(n) + "}";
+    long stored = live.totals(0, "renamed").get("count").asLong();
+    expectBroken(0, Math.max(0, committed(group("renamed")) - stored - kept));
   }
 
   private static List<byte[]> records(int count, IntFunction<String> json) {

@@ -5,11 +5,15 @@ import static io.gridfold.cli.binary.Written.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.nCopies;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.gridfold.cli.data.Samples;
+import io.gridfold.cli.fixture.Gridfold;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A value is missing only if its own field is there to be empty, or its name has matched. */
@@ -89,6 +93,72 @@ class KafkaMissingValuesIT extends KafkaFixture {
     toEnd(live, "wrapped", "--missing=skip").succeeded();
     assertEquals(23, committed(group("wrapped")));
     assertEquals(20, Files.readAllLines(dir.resolve("gridfold-wrapped.rejected.ndjson")).size());
+  }
+
+  @Test
+  void wrappedRecordsAreStoredOrKept() throws Exception {
+    createTopic("partly");
+    String wrapper = "{\"time\":1767600000000,\"payload\":%s}";
+    send(
+        "partly",
+        records(200, n -> n % 10 >= 8 ? Samples.json(n) : wrapper.formatted(Samples.json(n))));
+    toEnd(live, "partly", "--missing=skip").succeeded();
+    assertEquals(200, committed(group("partly")));
+    assertEquals(40, live.totals(0, "partly").get("count").asLong());
+    assertEquals(160, Files.readAllLines(dir.resolve("gridfold-partly.rejected.ndjson")).size());
+  }
+
+  @Test
+  void aShortRunCommitsNothingUnderAMisspeltName() throws Exception {
+    createTopic("short");
+    send("short", 0, 2);
+    toEnd(live, "short").succeeded();
+    send("short", 2, 3);
+    assertFails(
+        "no record has had a value", toEnd(live, "short", "--missing=skip", "--value=valeu"));
+    assertEquals(2, committed(group("short")));
+  }
+
+  @Test
+  void aNameThatWorkedUnderFailNeedsNoValueUnderSkip() throws Exception {
+    createTopic("eased");
+    send("eased", 0, 2);
+    toEnd(live, "eased").succeeded();
+    send("eased", nCopies(150, json("heading", "90")));
+    toEnd(live, "eased", "--missing=skip").succeeded();
+    assertEquals(152, committed(group("eased")));
+  }
+
+  @Test
+  void aLullOfAbsentValuesIsCommitted() throws Exception {
+    createTopic("lull");
+    send("lull", 0, 500);
+    toEnd(live, "lull", "--missing=skip").succeeded();
+    send("lull", records(150, n -> Samples.json(n).replaceFirst(",\"value\":\\d+", "")));
+    toEnd(live, "lull", "--missing=skip").succeeded();
+    Samples.assertHolds(500, live, 0, "lull");
+    assertEquals(650, committed(group("lull")));
+    assertFalse(Files.exists(dir.resolve("gridfold-lull.rejected.ndjson")));
+  }
+
+  @Test
+  void aNullShowsThatItsOwnNameIsRight() throws Exception {
+    createTopic("nulls");
+    send("nulls", List.of(json("kmh", "50"), json("charge", "null")));
+    for (String rule : List.of("skip", "zero")) {
+      String list = "kmh-" + rule + ",charge-" + rule;
+      ProcessBuilder ingest = ingest(live, "nulls", "--exit-at-end", "--missing=" + rule);
+      ingest.command().replaceAll(word -> word.replace("dataset=nulls", "dataset=" + list));
+      ingest.command().add("--value=kmh,chrage");
+      assertFails("no record has had a value for charge-" + rule + ".", Gridfold.run(ingest, ""));
+      ingest.command().replaceAll(word -> word.replace("chrage", "charge"));
+      Gridfold.run(ingest, "").succeeded();
+      assertEquals(2, committed(group(list)));
+    }
+  }
+
+  private static List<byte[]> records(int count, IntFunction<String> json) {
+    return IntStream.range(0, count).mapToObj(n -> json.apply(n).getBytes(UTF_8)).toList();
   }
 
   private static byte[] json(String key, String value) {

@@ -132,7 +132,7 @@ class KafkaSoundRecordsIT extends KafkaFixture {
   }
 
   @Test
-  void aFeedThatBeginsToHideItsValuesIsNotCommitted() throws Exception {
+  void aFeedThatBeginsToHideItsValuesIsKeptWhole() throws Exception {
     createTopic("wrapped");
     send("wrapped", 0, 10);
     Process ingest = follow("wrapped", "--missing=skip");
@@ -142,8 +142,9 @@ class KafkaSoundRecordsIT extends KafkaFixture {
         Collections.nCopies(200, ("{\"payload\":" + Samples.json(10) + "}").getBytes(UTF_8)));
     Gridfold.await("its count", () -> log("wrapped").contains("from 210 records"));
     ingest.destroy();
-    assertEquals(1, ingest.waitFor());
-    assertEquals(10, committed(group("wrapped")));
+    ingest.waitFor();
+    assertEquals(210, committed(group("wrapped")));
+    assertEquals(200, Files.readAllLines(deadLetters("wrapped")).size());
   }
 
   @Test

@@ -5,6 +5,7 @@ import static io.gridfold.region.Extent.HALF_TURN;
 import static io.gridfold.region.Extent.POLE;
 import static io.gridfold.region.Extent.TURN;
 
+import io.gridfold.input.row.Fence;
 import io.gridfold.input.text.BadInputException;
 import io.gridfold.input.text.Decimals;
 import io.gridfold.reading.Box;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param crosses whether the area goes on from -180 after it has reached 180
  */
 public record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
-    implements Place {
+    implements Place, Fence {
   private static final long SWAPPED_BELOW_E7 = 300_000_000;
   private static final String ORDER = "west,south,east,north";
 
@@ -132,9 +133,17 @@ public record Area(long westE7, int southE7, long eastE7, int northE7, boolean c
   }
 
   public boolean holds(Rows rows, int row) {
-    int lon = rows.lonE7()[row];
-    int lat = rows.latE7()[row];
-    return holds(lon, lat, lon, lat, false);
+    return holds(rows.latE7()[row], rows.lonE7()[row]);
+  }
+
+  @Override
+  public boolean holds(int latE7, int lonE7) {
+    return holds(lonE7, latE7, lonE7, latE7, false);
+  }
+
+  @Override
+  public String fault() {
+    return "the position is outside this token's area, which is " + String.join(",", edges());
   }
 
   public boolean holds(Region region) {

@@ -3,7 +3,6 @@ package io.gridfold.http.write;
 import io.gridfold.api.Service;
 import io.gridfold.http.exchange.Exchange;
 import io.gridfold.http.exchange.KnownTags;
-import io.gridfold.http.text.Area;
 import io.gridfold.http.text.HttpError;
 import io.gridfold.http.text.Parameters;
 import io.gridfold.input.row.InputFormat;
@@ -70,23 +69,6 @@ public final class InfluxWrites {
         InfluxWrites::reply);
   }
 
-  /**
-   * Takes the rows outside the token's area for bad ones. After a 403 these clients would send the
-   * batch again for ever, ahead of all later ones.
-   */
-  static Parsed insideArea(Exchange exchange, WriteRequest write, Parsed parsed) {
-    if (!(exchange.permit.account().grant().area() instanceof Area area)
-        || parsed.allRows().stream().allMatch(area::holds)) {
-      return parsed;
-    }
-    String cause =
-        "a position is outside this token's area, which is " + String.join(",", area.edges());
-    if (!write.options().skipsBadRows()) {
-      throw HttpError.badRequest(cause);
-    }
-    return parsed.rejectingAllBut(area::holds, cause);
-  }
-
   private static void reply(Exchange exchange, Parsed parsed, List<Service.Written> shares) {
     var written =
         new Service.Written(
@@ -130,8 +112,6 @@ public final class InfluxWrites {
 
   private static BadInputException firstFault(Parsed parsed) {
     Parsed.BadRow first = parsed.errors().getFirst();
-    return first.line() == 0
-        ? new BadInputException(first.message())
-        : InputFormat.LINE.fault(first.line(), first.message());
+    return InputFormat.LINE.fault(first.line(), first.message());
   }
 }

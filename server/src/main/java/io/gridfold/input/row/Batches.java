@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers one input's good and bad rows, and hands them on in batches. One thread uses it. */
 public final class Batches {
@@ -31,6 +32,7 @@ public final class Batches {
   private LongConsumer headerListener = _ -> {};
   private LongConsumer waitListener = _ -> {};
   private int waitingRows;
+  private int valueFields;
   private int valuelessKeys;
   private long handedOn;
   private long rejected;
@@ -50,6 +52,8 @@ public final class Batches {
 
   /** Whether an outer object has begun, and its array of rows has not. */
   public boolean seeksArray;
+
+  public @Nullable Fence fence;
 
   /** See {@link Parsed#hasColumns}. */
   public boolean hasColumns;
@@ -99,8 +103,18 @@ public final class Batches {
 
   /** Takes a row that has no value for any dataset, and the fields that it has a key for. */
   void passValueless(int keys) {
-    valuelessKeys |= keys;
+    valuelessKeys |= keys | (format == InputFormat.LINE ? Field.TIME.bit() : 0);
     Arrays.setAll(missing, share -> missing[share] + 1);
+  }
+
+  /** Takes the fields that such rows may share with their outer object. */
+  void noteShared(int keys) {
+    valuelessKeys |= keys;
+  }
+
+  /** Says that a row has the key of one dataset's value, with nothing in it. */
+  void noteEmptyValue(int share) {
+    valueFields |= 1 << share;
   }
 
   /** Takes that of all of one dataset's good rows so far. */
@@ -184,6 +198,7 @@ public final class Batches {
     furtherRows = 0;
     rejected = 0;
     passedOver = 0;
+    valueFields = 0;
     valuelessKeys = 0;
     errors.clear();
   }
@@ -203,7 +218,14 @@ public final class Batches {
         at ->
             new Parsed.Share(
                 rows[at].build(), zero ? 0 : missing[at], zero ? missing[at] : 0, quantities[at]));
+    int fields = hasColumns ? -1 : valueFields;
     return new Parsed(
-        List.of(shares), rejected, List.copyOf(errors), passedOver, hasColumns, valuelessKeys);
+        List.of(shares),
+        rejected,
+        List.copyOf(errors),
+        passedOver,
+        hasColumns,
+        fields,
+        valuelessKeys);
   }
 }

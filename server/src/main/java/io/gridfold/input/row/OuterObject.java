@@ -140,6 +140,7 @@ public final class OuterObject {
 
   /** Throws {@link BadInputException} if rows have gone on without a key that came after them. */
   public void end() {
+    batches.noteShared(outer.held());
     if (shared == null) {
       release();
       return;

@@ -5,7 +5,6 @@ import io.gridfold.reading.RowsBuilder;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * An input, or one batch of it.
@@ -15,8 +14,9 @@ import java.util.stream.Stream;
  * @param errors those of them that are among the input's first {@link #MAX_ERRORS}
  * @param passedOver the lines of CSV that were taken for titles or comments, or that {@code skip=}
  *     covers
- * @param hasColumns whether it is CSV with a header or a row that shows its columns, or has a
- *     schema that names a value
+ * @param hasColumns whether it is CSV with a header or a row that shows its columns
+ * @param valueFields the mask of the datasets whose value has a field that is there to be empty: a
+ *     column, a key that holds null, or a field of the schema
  * @param valuelessKeys the mask of the fields that rows with no value at all had a key for
  */
 public record Parsed(
@@ -25,6 +25,7 @@ public record Parsed(
     List<BadRow> errors,
     long passedOver,
     boolean hasColumns,
+    int valueFields,
     int valuelessKeys) {
   public static final int MAX_ERRORS = 100;
 
@@ -48,7 +49,7 @@ public record Parsed(
   /** Input for so many datasets that is bad as a whole. */
   public static Parsed bad(int datasets, long rejected, BadRow fault) {
     var none = Collections.nCopies(datasets, new Share(Rows.NONE, 0, 0, Quantity.UNNAMED));
-    return new Parsed(none, rejected, List.of(fault), 0, false, 0);
+    return new Parsed(none, rejected, List.of(fault), 0, false, 0, 0);
   }
 
   /** One batch or more of one input. */
@@ -73,6 +74,7 @@ public record Parsed(
         batches.stream().flatMap(batch -> batch.errors.stream()).toList(),
         batches.stream().mapToLong(Parsed::passedOver).sum(),
         batches.stream().anyMatch(Parsed::hasColumns),
+        batches.stream().mapToInt(Parsed::valueFields).reduce(0, (some, more) -> some | more),
         batches.stream().mapToInt(Parsed::valuelessKeys).reduce(0, (some, more) -> some | more));
   }
 
@@ -83,7 +85,7 @@ public record Parsed(
 
   /** The same input with other shares, such as one of its own. */
   public Parsed with(List<Share> others) {
-    return new Parsed(others, rejected, errors, passedOver, hasColumns, valuelessKeys);
+    return new Parsed(others, rejected, errors, passedOver, hasColumns, valueFields, valuelessKeys);
   }
 
   /** Those of each dataset. */
@@ -107,37 +109,20 @@ public record Parsed(
 
   /** Leaves out the rows that have {@link #BAD_TAGS}. */
   public Parsed withoutBadTags() {
-    return with(keeping((rows, row) -> rows.tag(row) != BAD_TAGS));
+    return with(shares.stream().map(Parsed::withoutBadTags).toList());
   }
 
-  /** Counts the other readings as bad rows, for one cause. */
-  public Parsed rejectingAllBut(RowTest good, String cause) {
-    List<Share> kept = keeping(good);
-    long bad = readings() - kept.stream().mapToLong(share -> share.rows.size()).sum();
-    List<BadRow> faults = Stream.concat(errors.stream(), Stream.of(new BadRow(0, cause))).toList();
-    return new Parsed(kept, rejected + bad, faults, passedOver, hasColumns, valuelessKeys);
-  }
-
-  private List<Share> keeping(RowTest good) {
-    return shares.stream().map(share -> keeping(share, good)).toList();
-  }
-
-  private static Share keeping(Share share, RowTest good) {
+  private static Share withoutBadTags(Share share) {
     Rows rows = share.rows;
-    if (IntStream.range(0, rows.size()).allMatch(row -> good.holds(rows, row))) {
+    if (IntStream.range(0, rows.size()).noneMatch(row -> rows.tag(row) == BAD_TAGS)) {
       return share;
     }
     var kept = new RowsBuilder(rows.size());
     IntStream.range(0, rows.size())
-        .filter(row -> good.holds(rows, row))
+        .filter(row -> rows.tag(row) != BAD_TAGS)
         .forEach(row -> kept.add(rows, row));
     return new Share(
         kept.build(), share.missing, Math.min(share.zeros, kept.size()), share.quantity);
-  }
-
-  /** Judges one reading. */
-  public interface RowTest {
-    boolean holds(Rows rows, int row);
   }
 
   /** A row's line, or its number in a JSON array, from 1, and what is wrong with it. */

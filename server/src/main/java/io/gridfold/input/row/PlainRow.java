@@ -298,7 +298,8 @@ public final class PlainRow {
     if (Math.abs(latE7) > NumberReader.MAX_LAT_E7
         || Math.abs(lonE7) > NumberReader.MAX_LON_E7
         || Math.abs(valueE6) >= Decimals.LIMIT
-        || Hemispheres.mayMove(unreadHemispheres, latE7, lonE7)) {
+        || Hemispheres.mayMove(unreadHemispheres, latE7, lonE7)
+        || (batches.fence != null && !batches.fence.holds((int) latE7, (int) lonE7))) {
       return false;
     }
     Doubts doubts = batches.doubts;

@@ -479,15 +479,27 @@ public final class RowDraft {
     if ((latSign > 0 && latE7 < 0) || (lonSign > 0 && lonE7 < 0)) {
       return "the position has a minus, but its hemisphere is N or E";
     }
-    return Hemispheres.mayMove(unreadHemispheres, latE7, lonE7) ? Hemispheres.FAULT : null;
+    if (Hemispheres.mayMove(unreadHemispheres, latE7, lonE7)) {
+      return Hemispheres.FAULT;
+    }
+    return batches.fence instanceof Fence fence
+            && !fence.holds(signed(latE7, latSign), signed(lonE7, lonSign))
+        ? fence.fault()
+        : null;
+  }
+
+  private static int signed(int degreesE7, int sign) {
+    return sign < 0 ? -Math.abs(degreesE7) : degreesE7;
   }
 
   /** Ends a row whose needed fields have all been set or failed. */
   public void end(long line) {
-    if (lacksValues()) {
-      for (int share = 0; share <= further.drafts.length; share++) {
-        held |= ofShare(share).held;
+    for (int share = 0; share <= further.drafts.length; share++) {
+      if (!ofShare(share).hasValue && (ofShare(share).held & Field.VALUE.bit()) != 0) {
+        batches.noteEmptyValue(share);
       }
+    }
+    if (lacksValues()) {
       batches.passValueless(held);
       discard();
       return;
@@ -501,8 +513,8 @@ public final class RowDraft {
       }
       hasValue = hadValue;
     }
-    latE7 = latSign < 0 ? -Math.abs(latE7) : latE7;
-    lonE7 = lonSign < 0 ? -Math.abs(lonE7) : lonE7;
+    latE7 = signed(latE7, latSign);
+    lonE7 = signed(lonE7, lonSign);
     int tags = badTags ? Parsed.BAD_TAGS : options.tags().code(choices);
     char mark = doubtfulMark();
     boolean sure = mark == NumberReader.NO_MARK || mark == batches.doubts.shownMark();

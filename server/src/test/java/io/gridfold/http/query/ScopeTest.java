@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -248,7 +249,8 @@ class ScopeTest {
   void aRequestOneUnitOutsideTheAreaIsRefusedWhole() throws IOException {
     for (Call call : CALLS) {
       boolean influx = call.route.endsWith("/write");
-      Call whole = influx ? new Call(call.route, call.query + "&on_error=fail", call.body) : call;
+      String query = influx ? call.query + "&on_error=fail" : call.query.replace("skip", "fail");
+      Call whole = new Call(call.route, query, call.body);
       assertEquals(influx ? 400 : 403, status(whole, "speed", "12.9999999"), call.toString());
     }
     assertEquals(0, node.service.queries.get() + node.service.pages.get());
@@ -403,6 +405,44 @@ class ScopeTest {
         }
       }
     }
+  }
+
+  /** The large body is read as a stream, and each row after the first in the quick way. */
+  @Test
+  void underSkipARowOutsideTheAreaIsTheOnlyOneLeftOut() {
+    for (int rows : List.of(3, 5000)) {
+      var body = new StringJoiner(",", "[", "]");
+      for (int row = 0; row < rows; row++) {
+        body.add(
+            "{\"sensor\":\"car-%d\",\"time\":1700000000000,\"lat\":52.5,\"lon\":%s,\"value\":1}"
+                .formatted(row, row == 1 ? "12.9999999" : "13"));
+      }
+      var reply =
+          node.send("POST", SPEED + "/readings?on_error=skip", body.toString(), as("city")).ok();
+      assertEquals(rows - 1, reply.get("accepted").asInt());
+      assertEquals(1, reply.get("rejected").asInt());
+      assertEquals(2, reply.at("/errors/0/line").asInt());
+      assertTrue(reply.at("/errors/0/message").asString().contains("13,52,14,53"));
+      assertEquals(rows - 1, node.service.readings.get("speed").size());
+    }
+  }
+
+  @Test
+  void aRowIsJudgedInItsHemispheres() {
+    String csv =
+        "sensor,time,lat,lon,value,ns,ew\na,1700000000000,52.5,13.5,1,S,E\nb,1700000000000,52.5,13.5,1,N,E\n";
+    var reply =
+        node.send(
+                "POST",
+                SPEED + "/readings?on_error=skip&hemispheres=ns,ew",
+                csv,
+                "Authorization",
+                as("city")[1],
+                "Content-Type",
+                "text/csv")
+            .ok();
+    assertEquals(1, reply.get("accepted").asInt());
+    assertEquals(2, reply.at("/errors/0/line").asInt());
   }
 
   @Test

@@ -98,7 +98,7 @@ class BodyParserTest {
 
   private static BodyParser parser(InputFormat format, boolean gzip, int bytes, String... options) {
     MemoryBudget.Lease lease = new MemoryBudget(bytes).new Lease(new Client(null, null, null));
-    return new BodyParser(format, Inputs.options(options), gzip, lease, 1799136000000L);
+    return new BodyParser(format, Inputs.options(options), null, gzip, lease, 1799136000000L);
   }
 
   private static List<Parsed> batches(BodyParser parser, byte[] body, BodyParser.Estimate size) {
