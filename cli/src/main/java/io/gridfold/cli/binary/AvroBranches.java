@@ -27,10 +27,10 @@ final class AvroBranches {
   }
 
   /** A null is no kind of its own, but stands for any. */
-  void take(Schema union, Schema branch) {
+  void take(Place place, Schema union, Schema branch) {
     if (branch.getType() != Schema.Type.NULL
         && union.getTypes().size() > (union.isNullable() ? 2 : 1)) {
-      taken = joined(taken, Set.of(new Choice(union, branch)));
+      taken = joined(taken, Set.of(new Choice(place.path, branch)));
     }
   }
 
@@ -56,7 +56,7 @@ final class AvroBranches {
         ? whole
         : shapes
             .computeIfAbsent(whole, _ -> new HashMap<>())
-            .computeIfAbsent(all, _ -> new Shape.OfAvro(whole.schema(), all));
+            .computeIfAbsent(all, _ -> new Shape.OfAvro(whole.schema(), "", all));
   }
 
   private static Set<Choice> joined(Set<Choice> some, Set<Choice> others) {

@@ -120,7 +120,7 @@ final class AvroDecoder implements Decoder {
       throws IOException {
     Schema schema = branch(declared);
     if (out != null && declared.isUnion() && place.isRead && place.fields == 0) {
-      branches.take(declared, schema);
+      branches.take(place, declared, schema);
     }
     switch (schema.getType()) {
       case RECORD -> walkRecord(schema, place, depth + 1, out);

@@ -32,6 +32,9 @@ final class Place {
   /** That of each element, if it is the array of the rows. */
   final @Nullable Place eachElement;
 
+  /** As {@link Shape.Choice} has it. */
+  final String path;
+
   private final InputOptions options;
   private final List<InputKey> keys;
   private final @Nullable KeyPath toRows;
@@ -39,11 +42,13 @@ final class Place {
   private @Nullable Place unread;
 
   private Place(
+      String path,
       InputOptions options,
       List<InputKey> keys,
       @Nullable KeyPath toRows,
       @Nullable Place eachElement,
       boolean isRow) {
+    this.path = path;
     this.options = options;
     this.keys = keys;
     this.toRows = toRows;
@@ -63,13 +68,13 @@ final class Place {
   static Place of(InputOptions options) {
     Place row = row(options);
     return options.rows == null
-        ? new Place(options, row.keys, null, row, true)
-        : new Place(options, row.keys, new KeyPath(options.rows), null, true);
+        ? new Place("", options, row.keys, null, row, true)
+        : new Place("", options, row.keys, new KeyPath(options.rows), null, true);
   }
 
   private static Place row(InputOptions options) {
     List<InputKey> keys = options.all().stream().map(own -> InputKey.row(own.names)).toList();
-    return new Place(options, keys, null, null, true);
+    return new Place(Shape.ROW, options, keys, null, null, true);
   }
 
   /** That of a member, or of a map's entry. */
@@ -81,6 +86,7 @@ final class Place {
     if (inner == null) {
       inner =
           new Place(
+              path + "." + name,
               options,
               keys.stream().map(key -> key.inside(name)).toList(),
               toRows != null && toRows.leadsInto(name) ? toRows.after(name) : null,
@@ -97,7 +103,7 @@ final class Place {
   /** They are all one, since decoders note things by place. */
   private Place unread() {
     if (unread == null) {
-      unread = new Place(options, List.of(), null, null, false);
+      unread = new Place(path, options, List.of(), null, null, false);
     }
     return unread;
   }

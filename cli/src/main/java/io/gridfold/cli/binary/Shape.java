@@ -10,6 +10,9 @@ import org.apache.avro.Schema;
 
 /** What a schema lets a value hold, once it is spelt as JSON. */
 interface Shape {
+  /** Begins the path of each place within a row. */
+  String ROW = "[]";
+
   Shape SCALAR = new Shape() {};
 
   Shape ANYTHING =
@@ -35,21 +38,30 @@ interface Shape {
     return Stream.empty();
   }
 
+  /** The same for one that a path names by its number. */
+  default Stream<Shape> element(String number) {
+    return elements();
+  }
+
   /** Whether it is a map, whose keys only the records know. */
   default boolean hasAnyKey() {
     return false;
   }
 
-  /** The branch that a value of a union has. */
-  record Choice(Schema union, Schema branch) {}
+  /**
+   * The branch that a value of a union has. Two places may have the same union.
+   *
+   * @param path the keys that lead to it, each after a dot
+   */
+  record Choice(String path, Schema branch) {}
 
   /**
    * A union has what its chosen branches have, or all if none is chosen. A field goes by its
    * aliases too.
    */
-  record OfAvro(Schema schema, Set<Choice> choices) implements Shape {
+  record OfAvro(Schema schema, String path, Set<Choice> choices) implements Shape {
     OfAvro(Schema schema) {
-      this(schema, Set.of());
+      this(schema, "", Set.of());
     }
 
     @Override
@@ -59,12 +71,23 @@ interface Shape {
           .flatMap(record -> record.getFields().stream())
           .flatMap(field ->
               Stream.concat(Stream.of(field.name()), field.aliases().stream())
-                  .map(name -> Map.entry(name, new OfAvro(field.schema(), choices))));
+                  .map(name ->
+                      Map.entry(name, new OfAvro(field.schema(), path + "." + name, choices))));
     }
 
     @Override
     public Stream<Shape> elements() {
-      return branches(Schema.Type.ARRAY).map(array -> new OfAvro(array.getElementType(), choices));
+      return elementsAt(ROW);
+    }
+
+    @Override
+    public Stream<Shape> element(String number) {
+      return elementsAt(path + "." + number);
+    }
+
+    private Stream<Shape> elementsAt(String place) {
+      return branches(Schema.Type.ARRAY)
+          .map(array -> new OfAvro(array.getElementType(), place, choices));
     }
 
     @Override
@@ -75,7 +98,7 @@ interface Shape {
     private Stream<Schema> branches(Schema.Type type) {
       List<Schema> all = schema.isUnion() ? schema.getTypes() : List.of(schema);
       List<Schema> chosen =
-          all.stream().filter(one -> choices.contains(new Choice(schema, one))).toList();
+          all.stream().filter(one -> choices.contains(new Choice(path, one))).toList();
       return (chosen.isEmpty() ? all : chosen).stream().filter(branch -> branch.getType() == type);
     }
   }

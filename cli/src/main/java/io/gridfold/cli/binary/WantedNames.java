@@ -120,7 +120,7 @@ final class WantedNames {
       }
       List<Shape> next =
           isIndex(key)
-              ? at.stream().flatMap(Shape::elements).toList()
+              ? at.stream().flatMap(shape -> shape.element(key)).toList()
               : members(at)
                   .filter(member -> member.getKey().equalsIgnoreCase(key))
                   .map(Map.Entry::getValue)

@@ -172,6 +172,36 @@ class TypedFieldsTest {
     assertTrue(read.startsWith(START + "1,2,3\nbad: the schema has no field"), read);
   }
 
+  /** The two places have the same union, and take different branches of it. */
+  @ParameterizedTest
+  @CsvSource({"front.speed,rear.speed", "axles.0.speed,axles.1.speed"})
+  void aBranchInOnePlaceVouchesForNoOther(String first, String second) throws IOException {
+    String union =
+        "[%s,%s]"
+            .formatted(
+                Written.schema("speed:double").replace("\"R\"", "\"New\""),
+                Written.schema("kmh:double").replace("\"R\"", "\"Old\""));
+    boolean listed = first.startsWith("axles");
+    String car =
+        listed
+            ? placed("Car", "axles:U")
+                .replace("\"U\"", "{\"type\":\"array\",\"items\":" + union + "}")
+            : placed("Car", "front:U rear:V")
+                .replace("\"U\"", union)
+                .replace("\"V\"", "[\"New\",\"Old\"]");
+    byte[] axles = avro(0L, 3.0, 1L, 4.0);
+    byte[] record =
+        Records.joined(
+            avro("a", TIME, 1.0, 2.0), listed ? Records.joined(avro(2L), axles, avro(0L)) : axles);
+    var list =
+        InputOptions.of(
+            Map.of("value", first + "," + second, "missing", "zero"),
+            List.of(Destination.named("a"), Destination.named("b")));
+    var read = ofSchema(car).input(list).parse(record, Origin.NONE, TIME);
+    assertEquals(List.of(1, 0), read.allRows().stream().map(rows -> rows.size()).toList());
+    assertTrue(read.errors().getFirst().message().contains("--may-lack b"));
+  }
+
   private static String placed(String name, String more) {
     return Written.schema("sensor:string time:long lat:double lon:double " + more)
         .replace("\"R\"", '"' + name + '"');
