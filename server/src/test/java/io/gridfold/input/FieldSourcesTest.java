@@ -88,6 +88,31 @@ class FieldSourcesTest {
     assertRefused("two keys could hold the value", twice, options("soc,speed"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'r':[{'lat':'52,5','lon':'13,4','value':'1.234'}],KEYS,'lat':52.5,'lon':13.4}",
+        "{KEYS,'lat':'52,5','lon':'13,4','r':[{'lat':52,'lon':13,'value':'1,234'}]}",
+        "{'r':[{'lat':'52,5','lon':'13,4','value':'1.234'},{'lat':52.5,'lon':13.4,'value':1}],KEYS}"
+      })
+  void neitherAnUnusedPositionNorALaterRowSettlesADecimalMark(String json) {
+    String keys = "'sensor':'a','time':1767600000000";
+    assertRefused("may group thousands", json.replace("KEYS", keys), options("soc", "rows=r"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'r':[{'value':'7,234'}],KEYS,'lat':'52,5','lon':'13,4'}",
+        "{KEYS,'lat':'52,5','lon':'13,4','r':[{'value':'7,234'}]}",
+        "{'r':[{'lat':'52,5','lon':'13,4','value':'7,234'}],KEYS,'lat':1.5,'lon':2.5}"
+      })
+  void thePositionThatARowGetsSettlesItsDecimalMark(String json) {
+    String keys = "'sensor':'a','time':1767600000000";
+    assertEquals(
+        List.of("soc a 52 7"), load(JSON, json.replace("KEYS", keys), options("soc", "rows=r")));
+  }
+
   @Test
   void aListTakesItsValuesFromALinesFieldsUnlessItIsTold() {
     String line = "cars,sensor=a,soc=2 lat=33,lon=70,speed=50%s 1767600000000000000";

@@ -72,7 +72,11 @@ public final class JsonInput {
             options,
             draft,
             format == InputFormat.GEOJSON ? JsonRow.Kind.FEATURE : JsonRow.Kind.ROW);
-    outerDraft = options.rows == null ? draft : new RowDraft(options, '.', clockMillis, batches);
+    // It has batches of its own, so that its position shows a mark only to the rows that share it.
+    outerDraft =
+        options.rows == null
+            ? draft
+            : new RowDraft(options, '.', clockMillis, new Batches(format, options, 0, 1, _ -> {}));
     outerKeys = options.rows == null ? row : new JsonRow(options, outerDraft, JsonRow.Kind.OUTER);
     var plainRow = new PlainRow(text, options, '.', clockMillis, batches);
     plain = new PlainJson(text, plainRow, options, row.root);

@@ -290,7 +290,15 @@ public final class PlainRow {
         Arrays.copyOfRange(sensorAt < 0 ? unescaped : text.bytes, from, from + sensorLength);
     int tags = options.tags().code(choices);
     sink.accept(
-        RowFields.ofPlain(held, sensor, timeMillis, (int) latE7, (int) lonE7, valueE6, tags));
+        RowFields.ofPlain(
+            held,
+            sensor,
+            timeMillis,
+            (int) latE7,
+            (int) lonE7,
+            valueE6,
+            tags,
+            batches.doubts.shownMark()));
     return true;
   }
 

@@ -143,6 +143,7 @@ public final class RowDraft {
         hasValue,
         valueE6,
         numbers.doubtfulMark,
+        batches.doubts.shownMark(),
         options.tags().code(choices),
         texts,
         next);
@@ -175,6 +176,9 @@ public final class RowDraft {
           latE7 = field == Field.LON ? latE7 : other.latE7();
           lonE7 = field == Field.LAT ? lonE7 : other.lonE7();
           numbers.latFitsAsLon |= field != Field.LON && other.latFitsAsLon();
+          if (other.shownMark() != NumberReader.NO_MARK) {
+            batches.doubts.showMark(other.shownMark());
+          }
         }
         case VALUE -> {
           hasValue = other.hasValue();

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param share the place of its dataset in the list
  * @param held the mask of the fields that have had a key
  * @param faulty the mask of those that are bad
+ * @param shownMark the decimal mark that positions had shown up to its own
  * @param texts for each field its fault, or else its text if it is a part. Null if there are none
  * @param next the same for the next dataset of a list that holds anything
  */
@@ -29,13 +30,21 @@ public record RowFields(
     boolean hasValue,
     long valueE6,
     char doubtfulMark,
+    char shownMark,
     int tags,
     @Nullable String @Nullable [] texts,
     @Nullable RowFields next) {
 
   /** Those of a good row for one dataset, which has no doubts. */
   static RowFields ofPlain(
-      int held, byte[] sensor, long timeMillis, int latE7, int lonE7, long valueE6, int tags) {
+      int held,
+      byte[] sensor,
+      long timeMillis,
+      int latE7,
+      int lonE7,
+      long valueE6,
+      int tags,
+      char shownMark) {
     byte none = 0;
     return new RowFields(
         none,
@@ -53,6 +62,7 @@ public record RowFields(
         true,
         valueE6,
         NumberReader.NO_MARK,
+        shownMark,
         tags,
         null,
         null);
