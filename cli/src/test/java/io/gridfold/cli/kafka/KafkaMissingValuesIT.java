@@ -98,10 +98,7 @@ class KafkaMissingValuesIT extends KafkaFixture {
   @Test
   void wrappedRecordsAreStoredOrKept() throws Exception {
     createTopic("partly");
-    String wrapper = "{\"time\":1767600000000,\"payload\":%s}";
-    send(
-        "partly",
-        records(200, n -> n % 10 >= 8 ? Samples.json(n) : wrapper.formatted(Samples.json(n))));
+    send("partly", records(200, n -> n % 10 >= 8 ? Samples.json(n) : wrapped(n)));
     toEnd(live, "partly", "--missing=skip").succeeded();
     assertEquals(200, committed(group("partly")));
     assertEquals(40, live.totals(0, "partly").get("count").asLong());
@@ -155,6 +152,10 @@ class KafkaMissingValuesIT extends KafkaFixture {
       Gridfold.run(ingest, "").succeeded();
       assertEquals(2, committed(group(list)));
     }
+  }
+
+  private static String wrapped(int n) {
+    return "{\"time\":1767600000000,\"payload\":" + Samples.json(n) + "}";
   }
 
   private static List<byte[]> records(int count, IntFunction<String> json) {
