@@ -1,6 +1,6 @@
 # Offering the core
 
-**This is not in the product.** It looks like the cheapest way left to shorten the slowest queries at 4 x, and it has not had a sound trial on real machines.
+**This is not in the product.** It looked like the cheapest way left to shorten the slowest queries at 4 x, and gained nothing in [whole runs](#whole-runs).
 
 ## The problem
 
@@ -26,4 +26,20 @@ Always yielding led in all four. **But the turns flatter it:** what it puts off 
 - That rule's two runs on real machines were lost. One began cold at 4 x with 12,000 queries a second, and collapsed with and without it. In the other a host took 2.3 of one node's four cores.
 - The simulation does not model it, and it changes how far folding lags in a flood.
 
-Try it next in whole runs, alternately, at 4 x and in a flood of rows.
+## Whole runs
+
+dbc05bdf ran alternately with and without the patch on the quiet machine, three times each, with three to five minutes stored and the page cache of three nodes of 16 GiB.
+
+    bin/gridfold bench --cores 0-3,4-7,8-11 --load-cores 12-23 --memory 13g --retention 21m --scale 4 --preload 90s --warm-up 0 --phases 15s,30s,45s:14000,12s:8000:2,30s
+
+| | without | with |
+| --- | --- | --- |
+| seconds that the host took from the cores | 406; 0.4; 2.6 | 32; 485; 1.6 |
+| p99 at 4 x, in ms | cut off; 24; 19 | 34; 167; 18 |
+| with 14,000 queries a second | 25; 34 | 30; 6,030; 23 |
+| in 12 s of twice that feed | 496; 832 | 213; 6,030; 950 |
+| million rows stored a second then | 2.88; 2.79 | 2.63; 2.09; 2.57 |
+| p99 in the 30 s after it | 65; 102 | 67; 6,030; 717 |
+
+The host spoilt one run of each. Among the other four, the difference in the tail is less than that between two runs of one build, and the flood stored a twelfth less with the patch. So it stays out.
+The spoilt runs show again what does set the tail: a host that takes a core or two turns 4 x from held into a collapse.

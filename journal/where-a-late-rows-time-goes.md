@@ -31,5 +31,5 @@ So a late row cost a node about 4,100 ns: 2.6 further cores for 636,000 a second
 
 The profile's timer misses short bursts, so it shows 0.6 of the level time and 0.8 of the storm's.
 
-**The machines were busy, so each must get less to do.** All three had half, and all, of the storm at the same moment, since a write is acknowledged only while none lags far. The tail is the wait for a core: threads waited two to three times as long as they ran.
-Seeking repeats grew with the number of runs, from 0.5 cores to 1.7 on one node, whose replicas then fell over 10 s behind. That node was last, by some 15 s.
+**The machines were busy, so each must get less to do.** Every node applies every row, and their times of finishing were not taken apart. The tail is the wait for a core: threads waited two to three times as long as they ran.
+Seeking repeats grew with the number of runs, from 0.5 cores to 1.7 on one node, and the lag's p99 then passed 10 s.
