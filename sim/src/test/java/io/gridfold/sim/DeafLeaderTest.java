@@ -139,6 +139,26 @@ final class DeafLeaderTest {
   }
 
   @Test
+  void nodesThatTakeTurnsAtBeingLateMoveNoLead() {
+    start(12, Scene.oneTile().with("fanOut", 36));
+    var offers = new ArrayList<Host>();
+    scene
+        .world
+        .network()
+        .setFilter((from, to, message) -> {
+          int place = outside.stream().map(Member::host).toList().indexOf(from);
+          long turnNanos = scene.world.nowNanos() + place * 150L * MILLIS;
+          return message instanceof RaftHandOver
+              ? offers.add(from)
+              : place < 0
+                  || !to.equals(leader.host())
+                  || turnNanos % (1_350 * MILLIS) > 550 * MILLIS;
+        });
+    scene.world.runFor(10 * SECONDS);
+    assertEquals(List.of(), offers);
+  }
+
+  @Test
   void aNodeThatIsAwayForAWhileMovesNoLead() {
     start(4);
     for (Member node : List.of(far, outside.getFirst())) {

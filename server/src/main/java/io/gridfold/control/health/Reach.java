@@ -12,14 +12,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a node's silence from the leader's own deafness. While some nodes send no heartbeats, every
  * voter pings them. If another voter reaches one that the leader does not, that node is neither
- * dropped nor forgotten, and the voters ping all the nodes. The lead then goes to one that misses
- * fewer, so it never goes round in a circle. It lives for one term. Owned by the main loop.
+ * dropped nor forgotten. If that lasts for the same node, the voters ping all the nodes, and the
+ * lead goes to one that misses fewer, so it never goes round in a circle. It lives for one term.
+ * Owned by the main loop.
  */
 public final class Reach {
   private record Account(Set<NodeId> reached, long atNanos, long tookNanos) {}
@@ -34,12 +36,14 @@ public final class Reach {
   /** Those of them that do not answer this node's pings. */
   private final Set<NodeId> missed = new HashSet<>();
 
+  /** Those of these that another voter reaches, and since when. */
+  private final Map<NodeId, Long> disputedSinceNanos = new HashMap<>();
+
   /** The nodes that a pair would take as its third, and since when. */
   private final Map<NodeId, Long> wantedSinceNanos = new LinkedHashMap<>();
 
   private long watchedNanos;
   private long askedAtNanos;
-  private long agreedAtNanos;
 
   public Reach(Context context, LastHeartbeats heartbeats) {
     this.context = context;
@@ -72,6 +76,7 @@ public final class Reach {
     if (watchedNanos - askedAtNanos < latelyNanos(context) / 5) {
       return null;
     }
+    long lastAskedAtNanos = askedAtNanos;
     askedAtNanos = watchedNanos;
     accounts.keySet().retainAll(voters);
     accounts.values().removeIf(account -> watchedNanos - account.atNanos > patienceNanos());
@@ -83,17 +88,22 @@ public final class Reach {
     missed.addAll(silent);
     test(context, silent).forEach(missed::remove);
 
-    boolean disputed = missed.stream().anyMatch(this::isReachedByAnother);
-    agreedAtNanos = disputed ? agreedAtNanos : watchedNanos;
+    // Among a thousand busy nodes some are always late, but not the same ones.
+    var disputed = missed.stream().filter(this::isReachedByAnother).collect(Collectors.toSet());
+    disputedSinceNanos.keySet().retainAll(disputed);
+    disputed.forEach(node -> disputedSinceNanos.putIfAbsent(node, lastAskedAtNanos));
+    long disputedNanos =
+        watchedNanos - disputedSinceNanos.values().stream().min(Long::compare).orElse(watchedNanos);
+    boolean asksAll = disputedNanos > patienceNanos() / 2;
     wantedSinceNanos.keySet().retainAll(voters.size() == 2 ? Set.copyOf(all) : Set.of());
     List<NodeId> inQuestion =
         Stream.concat(silent.stream(), wantedSinceNanos.keySet().stream()).distinct().toList();
     for (NodeId voter : voters) {
       if ((!missed.isEmpty() || !wantedSinceNanos.isEmpty()) && !voter.equals(context.self())) {
-        context.send(voter, new AskReach(disputed ? all : inQuestion, context.nowNanos()));
+        context.send(voter, new AskReach(asksAll ? all : inQuestion, context.nowNanos()));
       }
     }
-    return watchedNanos - agreedAtNanos > patienceNanos() ? heir(all.size() - missed.size()) : null;
+    return disputedNanos > patienceNanos() ? heir(all.size() - missed.size()) : null;
   }
 
   /** Whether the other voters have had time to speak for a silent node, and none has. */
@@ -133,7 +143,9 @@ public final class Reach {
       }
     }
     // A hand-over that fails holds cuts up, so the next attempt waits as long again.
-    agreedAtNanos = best == null ? agreedAtNanos : watchedNanos;
+    if (best != null) {
+      disputedSinceNanos.clear();
+    }
     return best;
   }
 
