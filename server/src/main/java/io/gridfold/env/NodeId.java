@@ -2,6 +2,7 @@ package io.gridfold.env;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import org.jspecify.annotations.Nullable;
 
 /** A node's name. It outlives restarts, emptied disks and changes of address. */
 public record NodeId(@JsonValue String name) implements Comparable<NodeId> {
@@ -10,6 +11,17 @@ public record NodeId(@JsonValue String name) implements Comparable<NodeId> {
     if (name.isEmpty()) {
       throw new IllegalArgumentException("a node's name must not be empty");
     }
+  }
+
+  /** A record's own goes through method handles, which the quick compiler leaves slow. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof NodeId node && name.equals(node.name);
+  }
+
+  @Override
+  public int hashCode() {
+    return name.hashCode();
   }
 
   @Override

@@ -10,6 +10,7 @@ import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.DatabindException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** A byte with the format's version, and then a record as CBOR with named fields. */
@@ -22,6 +23,7 @@ final class VersionedCbor {
     this.newestVersion = newestVersion;
     mapper =
         CBORMapper.builder()
+            .addModule(new SimpleModule().setValueInstantiators(new DirectCreators()))
             .changeDefaultVisibility(visible -> visible.withIsGetterVisibility(Visibility.NONE))
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)

@@ -75,6 +75,7 @@ public final class CutLog {
 
   private final TileCuts trimmedTouch;
   private final Long2LongHashMap streamBytes = new Long2LongHashMap(0);
+  private long bufferBytes;
 
   CutLog(Image image) {
     trimmedTouch = new TileCuts(image.trimmed);
@@ -129,7 +130,7 @@ public final class CutLog {
 
   /** The size of one copy of the buffer. */
   public long bufferBytes() {
-    return streamBytes.values().stream().mapToLong(Long::longValue).sum();
+    return bufferBytes;
   }
 
   /** The size of each node's share of the buffer. */
@@ -289,6 +290,7 @@ public final class CutLog {
   }
 
   private void count(ChunkRef chunk, int sign) {
+    bufferBytes += (long) sign * chunk.bytes();
     long bytes = streamBytes.remove(chunk.key().stream()) + (long) sign * chunk.bytes();
     if (bytes != 0) {
       streamBytes.put(chunk.key().stream(), bytes);
@@ -296,6 +298,8 @@ public final class CutLog {
   }
 
   private static void forEachTile(Cut cut, IntConsumer action) {
-    TileSet.forEachOfAny(cut.chunks.stream().map(ChunkRef::tiles).toList(), action);
+    var sets = new ArrayList<TileSet>(cut.chunks.size());
+    cut.chunks.forEach(chunk -> sets.add(chunk.tiles()));
+    TileSet.forEachOfAny(sets, action);
   }
 }

@@ -47,18 +47,18 @@ public record TileSet(@JsonProperty("runs") int[] runs) {
 
   /** Visits each id of any of the sets once. */
   public static void forEachOfAny(List<TileSet> sets, IntConsumer action) {
-    int least =
-        sets.stream()
-            .filter(set -> set.runs.length > 0)
-            .mapToInt(set -> set.runs[0])
-            .min()
-            .orElse(0);
+    int least = Integer.MAX_VALUE;
+    for (TileSet set : sets) {
+      least = set.runs.length > 0 ? Math.min(least, set.runs[0]) : least;
+    }
     var any = new BitSet();
     for (TileSet set : sets) {
       for (int i = 0; i < set.runs.length; i += 2) {
         any.set(set.runs[i] - least, set.runs[i + 1] - least);
       }
     }
-    any.stream().forEach(id -> action.accept(least + id));
+    for (int id = any.nextSetBit(0); id >= 0; id = any.nextSetBit(id + 1)) {
+      action.accept(least + id);
+    }
   }
 }
