@@ -133,6 +133,7 @@ public final class Heart {
 
   /** Answers once the buffer has been checked for every chunk that was committed before the ask. */
   public void onAskBeat(NodeId from, AskBeat ask) {
+    context.feed().rouse();
     Runnable tell =
         () -> {
           if (!isSilent()) {

@@ -3,6 +3,7 @@ package io.gridfold.env;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,15 @@ public interface Loop extends Executor {
 
   /** Runs the task on this loop, no sooner than the delay. Any thread may call this. */
   void schedule(long delayNanos, Runnable task);
+
+  /**
+   * As {@link #schedule}, and gives a way to call the task off, for this loop to use. That says
+   * whether it did so. A loop need not, since it only spares a wake-up.
+   */
+  default BooleanSupplier scheduleUnlessCalledOff(long delayNanos, Runnable task) {
+    schedule(delayNanos, task);
+    return () -> false;
+  }
 
   /**
    * Schedules the next run of a periodic task, one period from now. A loop may move it by up to

@@ -1,5 +1,6 @@
 package io.gridfold.env;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Runs one task on a loop when asked, once for any number of askings. Owned by that loop. */
@@ -7,6 +8,7 @@ public final class Pacer {
   private final Loop loop;
   private final LongSupplier gapNanos;
   private final Runnable task;
+  private BooleanSupplier callOff = () -> false;
   private boolean scheduled;
   private boolean hasRun;
   private long ranAtNanos;
@@ -31,12 +33,18 @@ public final class Pacer {
     }
   }
 
+  /** Says that a run that is due would find nothing to do. It may take place all the same. */
+  public void callOff() {
+    scheduled = scheduled && !callOff.getAsBoolean();
+  }
+
   private void runIn(long delayNanos) {
     scheduled = true;
+    callOff = () -> false;
     if (delayNanos <= 0) {
       loop.execute(this::run);
     } else {
-      loop.schedule(delayNanos, this::run);
+      callOff = loop.scheduleUnlessCalledOff(delayNanos, this::run);
     }
   }
 

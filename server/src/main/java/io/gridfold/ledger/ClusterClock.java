@@ -91,7 +91,7 @@ public final class ClusterClock implements RoundTime {
     context.freshness().carry(this);
     correction.load(() -> {
       started = true;
-      context.loop().every(TICK_NANOS, this::tick);
+      context.tickEvery(TICK_NANOS, this::tick);
     });
   }
 

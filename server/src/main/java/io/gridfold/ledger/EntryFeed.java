@@ -20,11 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the view current. Voters learn entries through Raft, other nodes subscribe to a parent, and
- * anyone who needs a cut sooner fetches it from the node that spoke of it. Owned by the main loop.
+ * anyone who needs a cut sooner fetches it from the node that spoke of it.
+ *
+ * <p>A leaf that nothing {@linkplain #rouse rouses} <b>dozes</b>: it does not subscribe, since each
+ * cut would wake it for nothing. It gets the cuts in batches, at each renewal and with each round,
+ * and only changes of the map at once. See journal/a-node-that-dozes.md. Owned by the main loop.
  */
 public final class EntryFeed {
   static final long RENEW_NANOS = 500 * Tuning.MILLIS;
   private static final long ANSWER_NANOS = RENEW_NANOS / 3;
+  private static final long ROUSED_NANOS = 4 * RENEW_NANOS;
   private static final long LEAST_FETCH_NANOS = 3 * Tuning.MILLIS / 2;
   private static final int STRAY_CUTS = 8;
   private static final Backoff FETCH_AGAIN = new Backoff(Tuning.HEDGE_NANOS / 3, RENEW_NANOS / 2);
@@ -58,6 +63,8 @@ public final class EntryFeed {
   private boolean hasLeader;
   private long fetchedAtNanos;
   private long advancedAtNanos;
+  private long rousedAtNanos;
+  private boolean dozing;
 
   public EntryFeed(Env env, Peers peers, LedgerView view, Relays relays) {
     this.env = env;
@@ -69,6 +76,7 @@ public final class EntryFeed {
         new Pacer(
             env.loop(), () -> Math.max(view.cutGapNanos() / 4, LEAST_FETCH_NANOS), this::fetch);
     fetchedAtNanos = env.loop().nanoTime();
+    rousedAtNanos = fetchedAtNanos;
   }
 
   /** Call this last, so that whoever waits for a cut runs after the view's other listeners. */
@@ -95,9 +103,32 @@ public final class EntryFeed {
     knowsMore = source;
     if (waiters.isEmpty()) {
       overdueCut = cut;
+      if (dozing) {
+        // Nothing else would bring it.
+        fetchedAtNanos = env.loop().nanoTime();
+        peers.send(source, new Follow(view.cut(), false));
+      }
     }
     waiters.add(new Waiter(cut, peers.newId(), env.loop().nanoTime() + Tuning.REQUEST_NANOS, then));
     fetcher.later();
+  }
+
+  /** Says that this node has work for which it needs each cut promptly, for the next seconds. */
+  public void rouse() {
+    rousedAtNanos = env.loop().nanoTime();
+    if (dozing) {
+      dozing = false;
+      follow();
+    }
+  }
+
+  public boolean isDozing() {
+    return dozing;
+  }
+
+  /** Sends a leaf that may be dozing what it lacks for the round that it has asked for. */
+  void supply(NodeId leaf, long itsCut) {
+    subscribers.supply(leaf, itsCut);
   }
 
   /** Tells a node how far this view has come, so that it asks here for what it lacks. */
@@ -170,8 +201,14 @@ public final class EntryFeed {
   private void advance() {
     advancedAtNanos = env.loop().nanoTime();
     subscribers.onAdvance();
+    if (dozing && !relays.isLeaf()) {
+      rouse();
+    }
     while (!waiters.isEmpty() && waiters.element().cut <= view.cut()) {
       waiters.remove().then.run();
+    }
+    if (waiters.isEmpty()) {
+      fetcher.callOff();
     }
   }
 
@@ -190,8 +227,9 @@ public final class EntryFeed {
     raftLags = broughtCuts > Math.max(STRAY_CUTS, (view.cut() - renewedAtCut) * 3 / 4);
     broughtCuts = 0;
     renewedAtCut = view.cut();
+    dozing = now - rousedAtNanos > ROUSED_NANOS && view.isRegistered() && relays.isLeaf();
     follow();
-    if (followed != null) {
+    if (followed != null && !dozing) {
       env.loop().schedule(ANSWER_NANOS, this::leaveIfLost);
     }
   }
@@ -222,7 +260,7 @@ public final class EntryFeed {
       relays.parents().forEach(any -> peers.send(any, new Follow(view.cut(), false)));
       return;
     }
-    peers.send(parent, new Follow(view.cut(), !hearsRaft() || raftLags));
+    peers.send(parent, new Follow(view.cut(), hearsRaft() ? raftLags : !dozing));
     peers.probe(parent);
     if (!view.isRegistered()) {
       // The parent may be starting too, or cut off from the rest.

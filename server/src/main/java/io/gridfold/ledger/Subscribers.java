@@ -14,10 +14,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Sends this node's entries to the nodes that follow it: once when they ask, and as the view
- * advances while their lease lasts. One that is far behind gets an image. Owned by the main loop.
+ * advances while their lease lasts. Leaves that only ask for rounds get them with the answers, and
+ * whenever the map changes. One that is far behind gets an image. Owned by the main loop.
  */
 final class Subscribers {
   private static final long LEASE_NANOS = 3 * EntryFeed.RENEW_NANOS;
@@ -29,15 +31,19 @@ final class Subscribers {
   private final Peers peers;
   private final LedgerView view;
   private final Map<NodeId, Lease> leases = new LinkedHashMap<>();
+  private final Map<NodeId, Lease> leaves = new LinkedHashMap<>();
   private final Set<NodeId> wantImage = new LinkedHashSet<>();
   private final Pacer pusher;
+  private final Pacer newsPusher;
   private final Pacer imageSender;
+  private long seenNewsCut;
 
   Subscribers(Env env, Peers peers, LedgerView view) {
     this.env = env;
     this.peers = peers;
     this.view = view;
-    pusher = new Pacer(env.loop(), () -> 0, this::push);
+    pusher = new Pacer(env.loop(), () -> 0, () -> push(leases, _ -> true));
+    newsPusher = new Pacer(env.loop(), view::cutGapNanos, () -> push(leaves, this::isDozing));
     imageSender = new Pacer(env.loop(), () -> EntryFeed.RENEW_NANOS / 2, this::sendImage);
   }
 
@@ -46,12 +52,26 @@ final class Subscribers {
     if (follow.subscribe()) {
       leases.put(from, new Lease(sentThrough, env.loop().nanoTime() + LEASE_NANOS));
     }
+    leaves.computeIfPresent(from, (_, lease) -> new Lease(sentThrough, lease.untilNanos));
+  }
+
+  void supply(NodeId leaf, long itsCut) {
+    long sentThrough = isDozing(leaf) ? sendAfter(leaf, itsCut) : itsCut;
+    leaves.put(leaf, new Lease(sentThrough, env.loop().nanoTime() + LEASE_NANOS));
+  }
+
+  private boolean isDozing(NodeId leaf) {
+    return !leases.containsKey(leaf);
   }
 
   void onAdvance() {
     if (!leases.isEmpty()) {
       pusher.soon();
     }
+    if (seenNewsCut != view.newsCut() && !leaves.isEmpty()) {
+      newsPusher.soon();
+    }
+    seenNewsCut = view.newsCut();
   }
 
   void sendAway() {
@@ -60,11 +80,12 @@ final class Subscribers {
 
   void expire(long nowNanos) {
     leases.values().removeIf(lease -> nowNanos - lease.untilNanos > 0);
+    leaves.values().removeIf(lease -> nowNanos - lease.untilNanos > 0);
   }
 
-  private void push() {
-    leases.replaceAll(
-        (node, lease) -> new Lease(sendAfter(node, lease.sentThrough), lease.untilNanos));
+  private void push(Map<NodeId, Lease> nodes, Predicate<NodeId> which) {
+    nodes.replaceAll((node, lease) ->
+        which.test(node) ? new Lease(sendAfter(node, lease.sentThrough), lease.untilNanos) : lease);
   }
 
   /** Returns the cut that the node will then have. */

@@ -193,6 +193,9 @@ public final class Peers {
     if (unheardSinceNanos.remove(from) instanceof Long since) {
       onReplyTook(from, loop.nanoTime() - since);
     }
+    if (probedAtNanos.isEmpty() && unheardSinceNanos.isEmpty()) {
+      prober.callOff();
+    }
   }
 
   /**

@@ -307,6 +307,9 @@ public final class QueryGateway {
       read.window = null;
     }
     endScatter(read);
+    if (reads.isEmpty()) {
+      sweeper.callOff();
+    }
   }
 
   private void endScatter(Admitted read) {

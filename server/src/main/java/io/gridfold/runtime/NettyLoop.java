@@ -11,6 +11,7 @@ import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** A {@link Loop} on a Netty event loop, whose thread can also serve sockets. */
 final class NettyLoop implements Loop, PeerThreads.SocketLoop {
@@ -66,10 +67,20 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
     var _ = events.schedule(Fatal.guard(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 
+  @Override
+  public BooleanSupplier scheduleUnlessCalledOff(long delayNanos, Runnable task) {
+    var timer = events.schedule(Fatal.guard(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
   /** Periods count from the loop's own start, or all the nodes of a machine would wake at once. */
   @Override
   public void scheduleNext(long periodNanos, Runnable task) {
+    schedule(nanosUntilNext(periodNanos), task);
+  }
+
+  long nanosUntilNext(long periodNanos) {
     long leftNanos = periodNanos - (nanoTime() - startedAtNanos) % periodNanos;
-    schedule(2 * leftNanos < periodNanos ? leftNanos + periodNanos : leftNanos, task);
+    return 2 * leftNanos < periodNanos ? leftNanos + periodNanos : leftNanos;
   }
 }

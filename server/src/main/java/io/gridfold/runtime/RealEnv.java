@@ -4,7 +4,6 @@ import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.env.Env;
-import io.gridfold.env.Loop;
 import io.gridfold.env.Meters;
 import io.gridfold.env.Voucher;
 import io.gridfold.runtime.transport.PeerNetwork;
@@ -112,10 +111,10 @@ public final class RealEnv {
     return voucher;
   }
 
-  private static void sample(Loop loop, Scheduler scheduler, LongConsumer delay) {
-    long due = loop.nanoTime() + SAMPLE_NANOS;
+  private static void sample(NettyLoop loop, Scheduler scheduler, LongConsumer delay) {
+    long due = loop.nanoTime() + loop.nanosUntilNext(SAMPLE_NANOS);
     loop.schedule(
-        SAMPLE_NANOS,
+        due - loop.nanoTime(),
         () -> {
           delay.accept(loop.nanoTime() - due);
           scheduler.sample();

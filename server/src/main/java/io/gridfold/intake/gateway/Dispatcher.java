@@ -213,7 +213,9 @@ final class Dispatcher {
         prefixes(flight).onPrompt(appended.stream(), retry.sentAtNanos());
       }
       long earliestCut = flight.deliveries.earliestCut(appended.batch(), cut);
-      context.feed().await(cut, writer, () -> listener.onCommitted(flight.batch, cut, earliestCut));
+      context
+          .freshness()
+          .reach(cut, writer, () -> listener.onCommitted(flight.batch, cut, earliestCut));
     } else if (flight.state == State.RECALLED) {
       onTurnedAway(appended.stream());
       denyIfNowhere(flight);
@@ -256,6 +258,7 @@ final class Dispatcher {
    */
   private void onTurnedAway(int stream) {
     if (context.map().isOpen(stream)) {
+      context.feed().rouse();
       waryUntilNanos = context.nowNanos() + WARY_NANOS;
       fullUntilNanos = waryUntilNanos;
     }
@@ -342,6 +345,9 @@ final class Dispatcher {
     flights.remove(flight);
     flight.ids.forEach(byId::remove);
     withdraw(flight);
+    if (flights.isEmpty()) {
+      sweeper.callOff();
+    }
   }
 
   private void withdraw(Flight flight) {

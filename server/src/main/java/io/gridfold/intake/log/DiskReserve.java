@@ -16,6 +16,7 @@ public final class DiskReserve {
   private final Ballast ballast;
   private final BooleanSupplier stamped;
   private long freeBytes = Long.MAX_VALUE;
+  private long turns;
 
   /** Until the folder is {@code stamped}, which takes a little room, it counts as full. */
   public DiskReserve(Context context, BooleanSupplier stamped) {
@@ -27,6 +28,10 @@ public final class DiskReserve {
 
   public void start() {
     long periodNanos = Math.min(context.tuning().retileNanos() / 10, Tuning.SECONDS / 2);
+    if (context.skipsChore(turns++)) {
+      context.loop().scheduleNext(periodNanos, this::start);
+      return;
+    }
     var voters = context.map().header().voters().current();
     context
         .loop()

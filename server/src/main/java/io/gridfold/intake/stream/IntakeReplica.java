@@ -53,6 +53,7 @@ public final class IntakeReplica {
   private final BiConsumer<ChunkKey, Chunk> onArrival;
   private final Map<Integer, Check> checks = new HashMap<>();
   private long seenDamage;
+  private long tidyings;
   private boolean whole;
 
   public IntakeReplica(
@@ -66,12 +67,15 @@ public final class IntakeReplica {
 
   public void start() {
     check();
-    context.loop().every(CHECK_NANOS, this::check);
+    context.tickEvery(CHECK_NANOS, this::check);
     tidy();
     context.loop().every(Tuning.SECONDS, this::tidy);
   }
 
   private void tidy() {
+    if (context.skipsChore(tidyings++)) {
+      return;
+    }
     log.collect(
         this::isNeeded,
         whole && checks.values().stream().allMatch(check -> check.lacked.isEmpty()));
@@ -110,6 +114,7 @@ public final class IntakeReplica {
   }
 
   public void onStore(NodeId writer, StoreChunk store) {
+    context.feed().rouse();
     if (isNeeded(store.key()) && reserve.allowsMore()) {
       if (!log.has(store.key())) {
         onArrival.accept(store.key(), store.chunk());
@@ -155,6 +160,7 @@ public final class IntakeReplica {
     whole = true;
     for (StreamInfo stream : context.map().streams()) {
       if (stream.replicas().contains(context.self())) {
+        context.feed().rouse();
         long length = context.cuts().progress(stream.id()).length();
         Check check =
             checks.computeIfAbsent(

@@ -25,6 +25,7 @@ public final class LedgerView {
   private final List<Runnable> listeners = new ArrayList<>();
   private final ArrayDeque<byte[]> recent = new ArrayDeque<>();
   private long recentBytes;
+  private long newsCut;
   private boolean distrusted;
   private @Nullable Change change;
   private LedgerState state = new LedgerState();
@@ -80,6 +81,11 @@ public final class LedgerView {
   /** The change that the newest cut made. Null if it made none, or came in a snapshot. */
   public @Nullable Change change() {
     return change;
+  }
+
+  /** No earlier than the last cut that had a new leader, or did more than add and trim chunks. */
+  public long newsCut() {
+    return newsCut;
   }
 
   public CutLog cuts() {
@@ -145,10 +151,15 @@ public final class LedgerView {
 
   /** Applies a committed entry if it is the next one, and of this fork. */
   public void learn(long cut, byte[] entry) {
+    Change.Header before = state.map.header();
+    NodeId leader = state.leader;
     if (cut != state.cut + 1 || !(state.apply(entry) instanceof Entry decoded)) {
       return;
     }
     change = state.map.changedAt() == cut ? decoded.change() : null;
+    if (!decoded.leader().equals(leader) || (change != null && !change.onlyTrims(before))) {
+      newsCut = cut;
+    }
     recent.add(entry);
     recentBytes += entry.length;
     while (recentBytes > recentBytesLimit && recent.size() > 1) {
@@ -161,6 +172,7 @@ public final class LedgerView {
   public void learn(LedgerState snapshot) {
     if (snapshot.cut > state.cut && !snapshot.chain.partsFrom(state.chain)) {
       state = snapshot;
+      newsCut = state.cut;
       change = null;
       recent.clear();
       recentBytes = 0;

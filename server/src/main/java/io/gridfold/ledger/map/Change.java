@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.gridfold.env.NodeId;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * An edit of the cluster map: records to put and to remove. It takes effect only as the very entry
@@ -61,6 +62,27 @@ public record Change(
     public long trimOf(int tile) {
       return gaps.hold(tile) instanceof TileHold hold ? hold.trim() : trim;
     }
+
+    private Header trimmedTo(long cut) {
+      return new Header(
+          clusterId, voters, nextIds, cut, catalogCut, commandCut, pressure, featureLevel, gaps);
+    }
+  }
+
+  /** Whether it changes nothing but the trim point of a map that has this header. */
+  public boolean onlyTrims(Header before) {
+    return header.equals(before.trimmedTo(header.trim))
+        && Stream.of(
+                nodes,
+                removedNodes,
+                streams,
+                datasets,
+                removedDatasets,
+                tiles,
+                removedTiles,
+                origins,
+                erasures)
+            .allMatch(List::isEmpty);
   }
 
   /** The lowest ids that have never been used. */

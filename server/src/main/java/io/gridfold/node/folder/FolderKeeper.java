@@ -32,6 +32,7 @@ public final class FolderKeeper {
   private boolean busy;
   private byte @Nullable [] written;
   private long writtenCatalogCut = -1;
+  private long scrubs;
 
   public FolderKeeper(Context context, Consensus consensus) {
     this.context = context;
@@ -124,6 +125,9 @@ public final class FolderKeeper {
   }
 
   private void scrub() {
+    if (context.skipsChore(scrubs++)) {
+      return;
+    }
     consensus.scrub();
     if (written instanceof byte[] expected) {
       onDisk(

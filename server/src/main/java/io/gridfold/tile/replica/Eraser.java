@@ -49,7 +49,7 @@ public final class Eraser {
 
   public void start() {
     advance();
-    context.loop().every(TICK_NANOS, this::tick);
+    context.tickEvery(TICK_NANOS, this::tick);
   }
 
   /** The {@link Pass#stageCut}s whose work it has done. */

@@ -160,7 +160,7 @@ public final class Tiles {
     seenCut = context.view().cut();
     configureStores();
     reconcile();
-    context.loop().every(TICK_NANOS, this::tick);
+    context.tickEvery(TICK_NANOS, this::tick);
   }
 
   /** Catches up with the view. It must run before anything reads a replica at a new cut. */
@@ -415,6 +415,7 @@ public final class Tiles {
   }
 
   private void add(Replica replica) {
+    context.feed().rouse();
     replicas.put(replica.id(), replica);
     ids.set(replica.id());
     awake.add(replica);
@@ -546,6 +547,9 @@ public final class Tiles {
   }
 
   private void tick() {
+    if (!replicas.isEmpty()) {
+      context.feed().rouse();
+    }
     configureStores();
     context.map().gaps().holds().forEach(hold -> reconcile(hold.tile()));
     if (rankedAt != context.map().nodesChangedAt()) {
