@@ -13,8 +13,14 @@ record TakeOver(Context context, Traffic traffic) {
   private static final int LIVE_LEADS = 10;
 
   /**
+   * Rows that are up to this late beside a live feed are a backlog. That ends sooner than a
+   * hand-over pays, which would also copy all the live rows since then, and lose their hot index.
+   */
+  private static final long BACKLOG_MILLIS = 3_600_000;
+
+  /**
    * For rows that come in time order or are live, just ahead of them, so that few must be handed
-   * over. Otherwise their median, which halves the layer.
+   * over. A backlog divides no closed tile. Otherwise their median, which halves the layer.
    */
   long millis(int dataset, Box span) {
     long[] times = times(dataset, span);
@@ -28,10 +34,21 @@ record TakeOver(Context context, Traffic traffic) {
       return quantile(times, count * 3 / 4, count, 0.8) + leadMillis();
     }
     long median = quantile(times, 0, count, 0.5);
-    boolean live =
-        span.untilMillis() == Box.FOREVER
-            && Math.abs(context.env().wallClock().millis() - median) < LIVE_LEADS * leadMillis();
-    return live ? aheadMillis(dataset, span) : median;
+    if (!isLive(dataset) || Math.abs(nowMillis() - median) > BACKLOG_MILLIS) {
+      return median;
+    }
+    return span.untilMillis() == Box.FOREVER ? aheadMillis(dataset, span) : span.untilMillis();
+  }
+
+  private boolean isLive(int dataset) {
+    long[] times = times(dataset, Box.ALL);
+    long reachMillis = LIVE_LEADS * leadMillis();
+    return Arrays.stream(times).filter(time -> Math.abs(nowMillis() - time) < reachMillis).count()
+        > times.length / 32;
+  }
+
+  private long nowMillis() {
+    return context.env().wallClock().millis();
   }
 
   /**
@@ -43,7 +60,7 @@ record TakeOver(Context context, Traffic traffic) {
     return times.length == 0
         ? span.untilMillis()
         : Math.clamp(
-                context.env().wallClock().millis(),
+                nowMillis(),
                 quantile(times, 0, times.length, 0.8),
                 Arrays.stream(times).max().orElseThrow())
             + leadMillis();

@@ -49,6 +49,10 @@ class RetilerTest {
   private int storedRate;
   private int timesSent = 1;
   private int disorderMillis;
+
+  /** The crowd's rows are late by anything up to this. */
+  private int backlogMillis;
+
   private long keptRows = Long.MAX_VALUE;
   private double searchCores;
   private double crowdShare;
@@ -152,6 +156,33 @@ class RetilerTest {
     run(480_000, 1);
 
     assertTrue(map.plannedTiles().iterator().next().box().fromMillis() > leader.nowNanos / MILLIS);
+  }
+
+  @Test
+  void aBacklogBesideALiveFeedHasNoRowsHandedOver() {
+    assertTrue(earliestTakeOverAmidABacklog(20) >= 0);
+  }
+
+  @Test
+  void butAnImportOfHistoryHas() {
+    assertTrue(earliestTakeOverAmidABacklog(600) < -3_600_000);
+  }
+
+  /** When new tiles begin, counted from the moment at which they are planned. */
+  private long earliestTakeOverAmidABacklog(int minutes) {
+    leader.nowNanos += 86_400 * SECONDS;
+    start(3, LARGE_MIB, 12);
+    run(400_000, 60);
+    crowdShare = 0.8;
+    backlogMillis = minutes * 60_000;
+    long earliest = 0;
+    for (int second = 0; second < 60; second++) {
+      run(2_000_000, 1);
+      for (Tile tile : map.plannedTiles()) {
+        earliest = Math.min(earliest, tile.box().fromMillis() - leader.nowNanos / MILLIS);
+      }
+    }
+    return earliest;
   }
 
   @Test
@@ -314,6 +345,9 @@ class RetilerTest {
       sample.latE7()[i] = place.latE7();
       long lateMillis =
           random.nextInt(100) == 0 ? random.nextInt(60_000) : random.nextInt(disorderMillis + 1);
+      if (backlogMillis > 0 && Math.max(place.lonE7(), place.latE7()) < 300_000) {
+        lateMillis = random.nextInt(backlogMillis);
+      }
       long millis = (leader.nowNanos - SECONDS + i * SECONDS / POINTS) / MILLIS;
       sample.timeMillis()[i] = Math.max(0, millis - lateMillis);
       points.add(new Traffic.Point(place.lonE7(), place.latE7(), sample.timeMillis()[i], 1));
