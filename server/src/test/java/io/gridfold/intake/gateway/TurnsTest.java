@@ -70,6 +70,19 @@ class TurnsTest {
   }
 
   @Test
+  void aShareThatWentUnusedLetsNoMorePassThanAreInHand() {
+    var _ = overload(LIVE, 60, 20);
+    for (int i = 0; i < 4_000; i++) {
+      Write stored = write("d", 60);
+      assertTrue(hasTurn(stored));
+      stored.done().complete(new Written(1, 1, 0));
+    }
+    pass(50);
+    pass(50);
+    assertEquals(20, turnsOfTen(50) + turnsOfTen(50) + turnsOfTen(50));
+  }
+
+  @Test
   void writesThatOnlyWaitRefuseNone() {
     Stream.generate(() -> write("d", 60)).limit(50).forEach(this::hasTurn);
     pass(2_000);
