@@ -24,17 +24,17 @@ import java.util.stream.IntStream;
 public final class LateBench {
   static final double STORM = Double.parseDouble(System.getProperty("storm", "0"));
   static final long STEP = 20;
-  static final long STORM_MILLIS = (long) (90_000 * Math.max(1, STORM));
-  static final long END = STORM > 0 ? STORM_MILLIS + 90_000 : 1_500_000;
-  static final long LINE = STORM > 0 ? 30_000 : 300_000;
+  static final long STORM_MILLIS = (long) (60_000 * Math.max(1, STORM));
+  static final long END = STORM > 0 ? STORM_MILLIS + Long.getLong("after", 90) * 1000 : 1_500_000;
+  static final long LINE = STORM > 0 ? 20_000 : 300_000;
   static final int TICKS = 240;
   static final long MOST_UNSEALED_BYTES = Long.getLong("unsealedBytes", 64 << 20);
 
-  /** Whether the tiles also get the live feed, from 20 minutes before the storm on. */
+  /** Whether the tiles also get the live feed, from -Dhistory seconds before the storm on. */
   static final boolean SLABS = Boolean.getBoolean("slabs");
 
   static final Random RANDOM = new Random(SEED);
-  static final long START = ORIGIN + (SLABS ? TICKS * PERIOD : 0);
+  static final long START = ORIGIN + (SLABS ? HISTORY : 0);
   static final Text TEXT = new Text();
 
   static final long[] WORK = new long[Work.values().length];
@@ -59,7 +59,7 @@ public final class LateBench {
     var boxes = new ArrayList<Box>();
     divide(Box.ALL, IntStream.range(0, 20_000).mapToObj(i -> FLEET.reading(WORLD, i)).toList(), TILES, boxes);
     List<Tile> tiles =
-        IntStream.range(0, TILES).filter(i -> i % SAMPLE == 0)
+        IntStream.range(0, TILES).filter(i -> i % SAMPLE == Integer.getInteger("firstTile", 0))
             .mapToObj(i -> new Tile(i, boxes.get(i), stores)).toList();
     for (long at = 0; SLABS && at < START - ORIGIN; ) {
       at += 200;
@@ -75,6 +75,7 @@ public final class LateBench {
       stores.tick();
     }
     building.reset();
+    FOLD_NANOS.reset();
     long rowsBefore = tiles.stream().mapToLong(tile -> tile.store.size().rows()).sum();
     var mix = new QueryMix(WORLD, WORKLOAD.queries(), START, 1, STORM > 0);
     var away = new Fleet(Car.FIRST_IN_STORM, (int) Math.max(1, 400_000 * STORM), PERIOD, START - TICKS * PERIOD, 0, 0, false);
@@ -93,9 +94,9 @@ public final class LateBench {
         readings.add(new Reading(one.sensor(), one.timeMillis() - 60_000, one.latE7(), one.lonE7(), one.valueE6(), 0));
       }
       for (; STORM > 0 && car < Math.min(away.cars(), away.cars() * at / STORM_MILLIS); car++) {
-        addCar(away, (int) car, readings);
+        addCar(away, (int) car, tiles, readings);
         if (car % 20 == 19) {
-          addCar(away, RANDOM.nextInt((int) car), readings);
+          addCar(away, RANDOM.nextInt((int) car), tiles, readings);
         }
       }
       for (Tile tile : tiles) {
@@ -104,13 +105,14 @@ public final class LateBench {
         long start = THREAD.getCurrentThreadCpuTime();
         tile.store.add(at, rows);
         adding += THREAD.getCurrentThreadCpuTime() - start;
-        if (at % 20_000 == 0 || tile.store.size().memoryBytes() > MOST_UNSEALED_BYTES) {
-          tile.store.checkpoint();
+        if (tile.sealing.isDone() && (at % 20_000 == 0 || tile.store.size().memoryBytes() > MOST_UNSEALED_BYTES)) {
+          tile.sealing = tile.store.checkpoint();
         } else if (at % 180 == 0) {
           tile.store.foldTail();
         }
-        for (Runnable task; (task = TASKS.get().poll()) != null; ) {
-          task.run();
+        // A few steps at a time, so that rows arrive while files are written, as on a node.
+        for (int tasks = TASKS.get().size(); tasks > 0; tasks--) {
+          TASKS.get().remove().run();
         }
       }
       if (at % 100 == 0) {
@@ -121,10 +123,10 @@ public final class LateBench {
         Buckets buckets = buckets(query, START + at);
         for (Tile tile : tiles) {
           if (tile.box.overlaps(buckets.bounds())) {
-            long start = System.nanoTime();
+            long start = THREAD.getCurrentThreadCpuTime();
             var totals = new Totals(buckets.count());
             tile.store.current().aggregate(tile.box, buckets, totals);
-            took.add(System.nanoTime() - start);
+            took.add(THREAD.getCurrentThreadCpuTime() - start);
             byKind[(query.saved() ? 2 : 0) + (query.series() ? 1 : 0)] += took.getLast();
             searching += took.getLast();
             scanned += totals.rowsScanned();
@@ -136,10 +138,11 @@ public final class LateBench {
         Collections.sort(took);
         double each = SAMPLE / 1e3 / queries;
         System.out.printf(
-            "%4d s: %4.0f us a query (new %.0f + %.0f series, saved %.0f + %.0f), p99 of shares %d, %d rows scanned, %d files%n",
+            "%4d s: %4.0f us a query (new %.0f + %.0f series, saved %.0f + %.0f), p99 of shares %d, %d rows scanned, %d files; so far %.1f s folding, %.1f building, %.1f searching%n",
             at / 1000, each * Arrays.stream(byKind).sum(), each * byKind[0], each * byKind[1], each * byKind[2], each * byKind[3],
             took.get(took.size() * 99 / 100) / 1000, SAMPLE * scanned / queries,
-            tiles.stream().mapToInt(tile -> tile.store.durable().files().size()).max().orElse(0));
+            tiles.stream().mapToInt(tile -> tile.store.durable() instanceof Checkpoint last ? last.files().size() : 0).max().orElse(0),
+            FOLD_NANOS.sum() / 1e9, building.sum() / 1e9, searching / 1e9);
         took.clear();
         Arrays.fill(byKind, 0);
         queries = scanned = 0;
@@ -147,13 +150,17 @@ public final class LateBench {
     }
     double rows = tiles.stream().mapToLong(tile -> tile.store.size().rows()).sum() - rowsBefore;
     System.out.printf(
-        "%.1f M rows: add %.0f ns, build %.0f ns, built %.2f times, %.2f bytes a row, digest %x%n",
-        rows / 1e6, adding / rows, building.sum() / rows, counters.get("gridfold_store_built_rows_total") / rows,
+        "%.1f M rows: add %.0f ns, fold %.0f, build %.0f, search %.0f, built %.2f times, %.2f bytes a row, digest %x%n",
+        rows / 1e6, adding / rows, FOLD_NANOS.sum() / rows, building.sum() / rows, searching / rows, counters.get("gridfold_store_built_rows_total") / rows,
         tiles.stream().mapToLong(tile -> tile.store.size().sealedBytes()).sum() / (rows + rowsBefore), digest);
   }
 
-  static void addCar(Fleet fleet, int index, List<Reading> readings) {
+  static void addCar(Fleet fleet, int index, List<Tile> tiles, List<Reading> readings) {
     Car car = fleet.car(WORLD, index);
+    Reading middle = fleet.reading(car, TICKS / 2, index);
+    if (tiles.stream().noneMatch(tile -> tile.box.contains(middle.lonE7(), middle.latE7(), 0))) {
+      return;
+    }
     for (int tick = 0; tick < TICKS; tick++) {
       readings.add(fleet.reading(car, tick, index));
     }

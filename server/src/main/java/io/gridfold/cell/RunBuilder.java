@@ -3,6 +3,8 @@ package io.gridfold.cell;
 import io.gridfold.cell.codec.Image;
 import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +45,26 @@ public final class RunBuilder {
       List<? extends RunSource> parts, Box kept, RunShape shape, Workspace space) {
     space.draft.begin(parts, kept);
     Work.ROW_BUILT.count(space.draft.size());
-    return space.draft.size() == 0 ? null : new RunBuilder(space, shape).build();
+    if (space.draft.size() == 0) {
+      return null;
+    }
+    var filter = new BloomFilter(space.draft.size());
+    filter.add(space.draft);
+    Run run = new RunBuilder(space, shape).build();
+    run.setFilter(filter);
+    return run;
+  }
+
+  /** The places, times and values of some rows from one on. The run outlives the workspace. */
+  static Run nameless(Rows rows, int from, RunShape shape, Workspace space) {
+    space.draft.beginNameless(rows, from);
+    Work.ROW_BUILT.count(space.draft.size());
+    long[] words = new RunBuilder(space, shape).build().bytes().toArray(Image.WORD);
+    return Run.open("a tail's cells", MemorySegment.ofArray(words));
   }
 
   private Run build() {
     var slabs = new Cells(MAX_SLABS);
-    var filter = new BloomFilter(draft.size());
-    filter.add(draft);
     splitter.begin();
     Usual usual = usualTimes();
     int until = splitter.splitAtTime(0, draft.size(), usual.untilMillis);
@@ -58,9 +73,7 @@ public final class RunBuilder {
     int count = shape.slabs(until - from, splitter.spanMillis(from, until));
     addSlabs(from, until, Math.min(count, MAX_SLABS - 1 - slabs.size()), slabs);
     addSlabs(until, draft.size(), 1, slabs);
-    Run run = Run.finish(out, slabs, draft, leaves.zones);
-    run.setFilter(filter);
-    return run;
+    return Run.finish(out, slabs, draft, leaves.zones);
   }
 
   /** The times of the rows but the stragglers, of which a few rows have none. */

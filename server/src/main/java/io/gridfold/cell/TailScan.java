@@ -21,11 +21,9 @@ final class TailScan {
   static int offer(Tail tail, int firstRow, Walk walk) {
     Rows rows = tail.contents();
     PlainBox plain = walk.plainBox();
-    int span = walk.times().interval(tail.bounds().fromMillis());
-    boolean inOneSpan =
-        span >= 0
-            && span < walk.times().intervals()
-            && tail.bounds().untilMillis() <= walk.times().edge(span + 1);
+    Box times = tail.bounds().intersect(walk.box());
+    int firstSpan = walk.times().interval(times.fromMillis());
+    int endSpan = walk.times().interval(times.untilMillis() - 1) + 1;
     Work.ROW_SCANNED.count(rows.size() - firstRow);
     Scratch scratch = Scratch.get();
     int[] found = scratch.leafRows;
@@ -35,15 +33,15 @@ final class TailScan {
       int until = Math.min(rows.size(), from + found.length);
       int words = (until - from) / Long.SIZE;
       int marked = markInPlace(rows, from, words, walk.box(), scratch.tailMarks);
-      if (plain != null && inOneSpan && DENSE_ONE_IN * marked > Long.SIZE * words) {
-        long[] sums = new long[4];
-        Kernels.rows().total(rows.valueE6(), from, Long.SIZE * words, scratch.tailMarks, sums);
-        plain.totals.addHalves(span, marked, sums[0], sums[1], sums[2], sums[3]);
+      inPlace += marked;
+      if (plain != null
+          && (long) DENSE_ONE_IN * marked > (long) Long.SIZE * words * (endSpan - firstSpan)) {
+        for (int span = firstSpan; span < endSpan; span++) {
+          addSpan(tail, from, words, plain, span, scratch);
+        }
         Arrays.fill(scratch.tailMarks, 0);
-        inPlace += marked;
       }
       int count = list(rows, from, until, walk.box(), scratch);
-      inPlace += count;
       long seen = 0;
       for (int i = 0; i < count; i++) {
         seen += rows.timeMillis()[found[i]] + rows.valueE6()[found[i]];
@@ -57,6 +55,33 @@ final class TailScan {
     }
     walk.addWork(0, rows.size() - firstRow, rows.size() - firstRow);
     return inPlace;
+  }
+
+  /** Adds up the marked rows of some words that lie in one span. */
+  private static void addSpan(
+      Tail tail, int from, int words, PlainBox plain, int span, Scratch scratch) {
+    int rows = Long.SIZE * words;
+    long[] marks = scratch.mask;
+    System.arraycopy(scratch.tailMarks, 0, marks, 0, words);
+    if (tail.bounds().fromMillis() < plain.times.edge(span)) {
+      keepByTime(tail, from, words, plain.times.edge(span), -1, scratch);
+    }
+    if (tail.bounds().untilMillis() > plain.times.edge(span + 1)) {
+      keepByTime(tail, from, words, plain.times.edge(span + 1), 0, scratch);
+    }
+    long[] sums = new long[4];
+    Kernels.rows().total(tail.contents().valueE6(), from, rows, marks, sums);
+    plain.totals.addHalves(span, Marks.count(marks, rows), sums[0], sums[1], sums[2], sums[3]);
+  }
+
+  /** Keeps the rows before a time, or with {@code flip} at -1 the others. */
+  private static void keepByTime(
+      Tail tail, int from, int words, long millis, long flip, Scratch scratch) {
+    Kernels.rows()
+        .markBelow(tail.contents().timeMillis(), from, Long.SIZE * words, millis, scratch.spare);
+    for (int word = 0; word < words; word++) {
+      scratch.mask[word] &= scratch.spare[word] ^ flip;
+    }
   }
 
   /** Nearly all new rows are in the last span, and those are added up here. */

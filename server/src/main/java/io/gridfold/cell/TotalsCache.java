@@ -32,7 +32,8 @@ public final class TotalsCache {
   /** How and where {@link TailCells} are built. */
   final int leafRows;
 
-  final Executor background;
+  final Executor folding;
+  final Workspaces workspaces = new Workspaces();
 
   private final int sets;
   private final Object[] locks;
@@ -46,9 +47,9 @@ public final class TotalsCache {
   /** Counts new entries, roughly: the clock by which the least used one is found. */
   private long age;
 
-  public TotalsCache(long budgetBytes, int leafRows, Executor background) {
+  public TotalsCache(long budgetBytes, int leafRows, Executor folding) {
     this.leafRows = leafRows;
-    this.background = background;
+    this.folding = folding;
     sets = Math.clamp(budgetBytes / (Long.BYTES * WORDS * WAYS), 1, MAX_SETS);
     locks = new Object[Math.min(sets, STRIPES)];
     Arrays.setAll(locks, _ -> new Object());

@@ -57,7 +57,7 @@ final class RunSlab {
     int bits = Bins.MOST_BIN_BITS;
     while (bits > Bins.STEP_BITS
         && millis <= (long) HotShape.MOST_SLAB_BINS << (bits - 1)
-        && ((long) run.rows() << bits) / millis > shape.binRows()) {
+        && ((long) run.rows() << bits) / span(run.usualTimes()) > shape.binRows()) {
       bits--;
     }
     binBits = bits;
@@ -92,7 +92,9 @@ final class RunSlab {
   /** Null if a bin would take too much heap. It keeps no block if it throws. */
   @Nullable SlabWriter build(Epochs readers) {
     read(0, binRows.length, this::survey);
-    int mostRows = 2 * shape.mostBinRows() + HotShape.PART_ROWS;
+    int mostRows =
+        Math.max(2 * shape.mostBinRows(), Math.min(run.rows() / 4, HotShape.MOST_BIN_ROWS))
+            + HotShape.PART_ROWS;
     if (Arrays.stream(binRows).anyMatch(rows -> rows > mostRows)) {
       return null;
     }

@@ -263,7 +263,7 @@ final class DiskWork {
       trimmedTo = kept;
     }
     if (node.policy
-            .overlapping(version.segments())
+            .overlapping(version.segments(), version.tails().all())
             .anyMatch(runs -> regrouping.beginInTime(runs, kept))
         || contents.locators.tend(version.segments(), folder, node.filters)) {
       return true;

@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import io.gridfold.cell.Part;
 import io.gridfold.cell.Run;
+import io.gridfold.cell.Tail;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,7 +21,7 @@ record MergePolicy(StoreSettings settings) {
   private static final int MERGE_SEGMENTS = 4;
 
   /** No more runs of the same times are merged at once. */
-  private static final int MOST_OVERLAPPING = 8;
+  private static final int MOST_OVERLAPPING = 16;
 
   /**
    * A segment that is most of a slab is no quicker to search for being merged, so it waits until it
@@ -53,11 +54,23 @@ record MergePolicy(StoreSettings settings) {
    * are one deep. So in any order of arrival, an instant lies in only a few runs of each size and
    * span.
    */
-  Stream<List<Run>> overlapping(List<Segment> segments) {
+  Stream<List<Run>> overlapping(List<Segment> segments, List<Tail> tails) {
     List<Run> runs = inOrder(segments, run -> run.usualTimes().fromMillis());
     return IntStream.range(0, runs.size())
         .mapToObj(first -> alikeInSize(alikeInTime(runs.subList(first, runs.size()))))
-        .filter(group -> !group.isEmpty());
+        .filter(group -> !group.isEmpty() && !isGrowing(group, tails));
+  }
+
+  /**
+   * While a backlog still brings rows of a group's times, the cores are needed for those, and the
+   * result would soon be merged again.
+   */
+  private static boolean isGrowing(List<Run> group, List<Tail> tails) {
+    Box times = group.getLast().usualTimes();
+    long millis = times.fromMillis() + span(times) / 2;
+    return group.size() < MOST_OVERLAPPING
+        && tails.stream()
+            .anyMatch(tail -> tail.bounds().overlaps(Box.ALL.during(millis, millis + 1)));
   }
 
   /** Those that begin in the first half of the first one, and are from half to twice as long. */

@@ -2,9 +2,7 @@ package io.gridfold.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.gridfold.hot.HotVersion;
 import io.gridfold.reading.Box;
@@ -281,16 +279,11 @@ class HotIndexTest {
     rig.verify();
   }
 
-  /** Expected to fail, so it counts as skipped. It fails once the limit holds. */
   @ParameterizedTest
   @EnumSource(names = {"SENT_AGAIN", "RESUMES"})
   void aSearchAmidDisorderScansATwentiethOfItsRows(Habit habit) {
     Totals recent = recentTotalsAmid(habit);
-    assertThrows(
-        AssertionError.class,
-        () -> assertTrue(recent.rowsScanned() < recent.count(0) / 20),
-        "the known issue is gone");
-    abort("A known issue: it scans " + recent.rowsScanned() + " of " + recent.count(0));
+    assertTrue(recent.rowsScanned() < recent.count(0) / 20, "scanned " + recent.rowsScanned());
   }
 
   private Totals recentTotalsAmid(Habit habit) {
@@ -298,6 +291,10 @@ class HotIndexTest {
     for (int i = 0; i < 200; i++) {
       add(1_000);
       rig.checkpoint();
+      for (int tick = 0; tick < 10; tick++) {
+        rig.stores.tick();
+        rig.settle();
+      }
       assertTrue(hot().hasFront());
       assertTrue(hot().headRows() <= 8_192);
     }

@@ -90,7 +90,7 @@ class SideRunsTest {
   @Test
   void aRestartAtAnyStepLeavesEachReadingOnce() {
     List<Reading> all = readings(Order.CAR_BY_CAR);
-    for (int steps = 0; steps < 24; steps++) {
+    for (int steps = 0; steps < 64; steps++) {
       rig.add(all.subList(steps * 500, (steps + 1) * 500));
       for (var sealed = rig.store.checkpoint(); !sealed.isDone(); ) {
         rig.work(1);

@@ -1,6 +1,5 @@
-package io.gridfold.store;
+package io.gridfold.cell;
 
-import io.gridfold.cell.Workspace;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Lends workspaces for building segments, and keeps the largest few between uses. To make room for
  * a large one's arrays, the collector may have to stop the node. Any thread may call it.
  */
-final class Workspaces {
+public final class Workspaces {
   private static final int MOST_KEPT = 2;
 
   private record Kept(int capacity, SoftReference<Workspace> space) {}
@@ -24,7 +23,7 @@ final class Workspaces {
   private final List<Kept> kept = new ArrayList<>();
 
   /** What the task builds must not outlive it. */
-  <T extends @Nullable Object> T lend(Function<Workspace, T> task) {
+  public <T extends @Nullable Object> T lend(Function<Workspace, T> task) {
     Workspace space = take();
     T result = task.apply(space);
     keep(space);
