@@ -34,7 +34,7 @@ class OrderedSendersTest {
   private boolean stopped;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void afterAStallTheyCatchUpInStepAtNearlyTheLimit(int seed) {
     start(seed);
     resumeAfterAStall();

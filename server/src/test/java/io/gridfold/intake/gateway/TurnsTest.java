@@ -49,6 +49,13 @@ class TurnsTest {
   }
 
   @Test
+  void theLeadersOfABacklogThatIsNearlyLevelStayInIt() {
+    var _ = overload(LIVE, 7, 50);
+    assertFalse(hasTurn(write("d", 1)));
+    assertEquals(LIVE, write("d", 7).flow());
+  }
+
+  @Test
   void delayedWritesGoOldestFirstToo() {
     assertEquals(LIVE, write("d", 0).flow());
     var _ = overload(DELAYED, 60, 50);
