@@ -11,6 +11,7 @@ import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.NodeInfo;
 import io.gridfold.ledger.map.Voters;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -68,9 +69,11 @@ final class VoterChoice {
     List<NodeInfo> voters = group.voters().stream().map(this::asVoter).toList();
     List<NodeInfo> candidates = candidates();
     List<NodeInfo> best = voters;
-    for (List<NodeInfo> stayers :
-        Stream.concat(waysToMakeRoom(voters).stream(), withAFourth(voters, candidates)).toList()) {
-      for (NodeInfo candidate : candidates) {
+    List<List<NodeInfo>> ways =
+        Stream.concat(waysToMakeRoom(voters).stream(), withAFourth(voters, candidates)).toList();
+    List<NodeInfo> unlike = voters.size() == 2 ? candidates : firstOfEachKind(candidates, ways);
+    for (List<NodeInfo> stayers : ways) {
+      for (NodeInfo candidate : unlike) {
         List<NodeInfo> set = with(stayers, candidate);
         if (mayJoin(candidate, stayers)
             && byWorth.compare(set, best) > 0
@@ -162,6 +165,21 @@ final class VoterChoice {
             Comparator.comparing((NodeInfo node) -> !group.has(node.id()))
                 .thenComparingDouble(node -> placement.load(node.id(), Placement.Measure.STREAMS)))
         .toList();
+  }
+
+  /** Fit nodes differ in their worth only by the stayers whose machines and zones they share. */
+  private static List<NodeInfo> firstOfEachKind(List<NodeInfo> nodes, List<List<NodeInfo>> ways) {
+    record Kind(int machine, int zone) {}
+    List<String> machines =
+        ways.stream().flatMap(List::stream).map(NodeInfo::machine).distinct().toList();
+    List<String> zones =
+        ways.stream().flatMap(List::stream).map(NodeInfo::zone).distinct().toList();
+    var firsts = new LinkedHashMap<Kind, NodeInfo>();
+    for (NodeInfo node : nodes) {
+      firsts.putIfAbsent(
+          new Kind(machines.indexOf(node.machine()), zones.indexOf(node.zone())), node);
+    }
+    return List.copyOf(firsts.values());
   }
 
   /** The voters that would stay beside one newcomer, who must all be up. */
