@@ -121,6 +121,28 @@ class DozingTest {
   }
 
   @Test
+  void aNodeWhoseTilesRestDozesUntilALateRowComes() {
+    feed.stop();
+    scene.awaitTrim();
+    var others = new Feed(scene.rig, "other", List.of(idle.getFirst()), 500, 0);
+    scene.world.runFor(10 * SECONDS);
+    subscribers.clear();
+    scene.world.runFor(SECONDS);
+    List<Member> resting =
+        scene.replicas().stream()
+            .filter(node -> leaves.contains(node.host()) && !subscribers.contains(node.host()))
+            .toList();
+    assertTrue(!resting.isEmpty(), "no holder dozes");
+
+    long sinceNanos = scene.world.nowNanos();
+    scene.write(idle.getLast(), scene.newReadings(20));
+    resting.forEach(scene::ask);
+    assertTrue(scene.world.nowNanos() - sinceNanos < 150 * MILLIS);
+    resting.forEach(node -> assertTrue(subscribers.contains(node.host()), node + " dozes"));
+    others.stop();
+  }
+
+  @Test
   void nodesWhoseRelaysArePausedStayUp() {
     scene.nodes().stream()
         .filter(node -> !leaves.contains(node.host()) && subscribers.contains(node.host()))

@@ -160,7 +160,7 @@ public final class Tiles {
     seenCut = context.view().cut();
     configureStores();
     reconcile();
-    context.tickEvery(TICK_NANOS, this::tick);
+    context.tickEvery(TICK_NANOS, replicas::isEmpty, this::tick);
   }
 
   /** Catches up with the view. It must run before anything reads a replica at a new cut. */
@@ -270,6 +270,7 @@ public final class Tiles {
 
   void wake(int tile) {
     if (replicas.get(tile) instanceof Replica replica) {
+      context.feed().rouse();
       wake(replica);
     }
   }
@@ -547,7 +548,8 @@ public final class Tiles {
   }
 
   private void tick() {
-    if (!replicas.isEmpty()) {
+    if (!awake.stream()
+        .allMatch(replica -> replica.follower instanceof Follower follower && follower.isIdle())) {
       context.feed().rouse();
     }
     configureStores();
