@@ -1,6 +1,7 @@
 package io.gridfold.cell;
 
-import io.gridfold.env.Turn;
+import io.gridfold.reading.Box;
+import java.util.stream.IntStream;
 
 /**
  * A Bloom filter of readings, with all of a reading's bits in one word. It spares the search for
@@ -12,25 +13,21 @@ public final class BloomFilter {
 
   private final long[] words;
 
-  /** In a {@code Sieve}, no row that was added to it is as late as this. */
-  long untilMillis = Long.MIN_VALUE;
+  /** In a {@code Sieve}, the times of the rows that were added to it. */
+  long fromMillis = Box.FOREVER;
+
+  long untilMillis;
 
   public BloomFilter(int rows) {
     words = new long[Math.ceilDiv(rows, ROWS_PER_WORD)];
   }
 
-  void add(UnpackedRows draft) {
-    long[] seen = Scratch.get().filterWords;
-    for (int first = 0; first < draft.size(); first += seen.length) {
-      Turn.giveWay();
-      int some = Math.min(seen.length, draft.size() - first);
-      for (int i = 0; i < some; i++) {
-        seen[i] = words[word(draft.hash(first + i))];
-      }
-      for (int row = first; row < first + some; row++) {
-        words[word(draft.hash(row))] |= bits(draft.hash(row));
-      }
-    }
+  public static BloomFilter of(int rows, RowHashes all) {
+    var filter = new BloomFilter(rows);
+    boolean[] flags = new boolean[Math.min(rows, RunShape.MAX_LEAF_ROWS)];
+    int[] inOrder = IntStream.range(0, flags.length).toArray();
+    all.forEachBatch((hashes, _, count) -> filter.addAndFlag(hashes, inOrder, count, flags));
+    return filter;
   }
 
   public long bytes() {
@@ -56,15 +53,18 @@ public final class BloomFilter {
     return kept;
   }
 
-  /** Adds hashes in order, and flags each that it may have held before its turn. */
-  public void addAndFlag(int[] hashes, boolean[] flags) {
+  /**
+   * Adds the hashes of so many rows in order, and flags each that it may have held before its turn.
+   */
+  public void addAndFlag(int[] hashes, int[] rows, int count, boolean[] flags) {
     long[] seen = Scratch.get().filterWords;
-    for (int from = 0; from < hashes.length; from += seen.length) {
-      int some = Math.min(seen.length, hashes.length - from);
+    for (int from = 0; from < count; from += seen.length) {
+      int some = Math.min(seen.length, count - from);
       for (int i = 0; i < some; i++) {
-        seen[i] = words[word(hashes[from + i])];
+        seen[i] = words[word(hashes[rows[from + i]])];
       }
-      for (int row = from; row < from + some; row++) {
+      for (int i = 0; i < some; i++) {
+        int row = rows[from + i];
         int word = word(hashes[row]);
         long bits = bits(hashes[row]);
         if ((bits & ~words[word]) == 0) {

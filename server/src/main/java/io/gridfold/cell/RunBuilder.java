@@ -45,14 +45,7 @@ public final class RunBuilder {
       List<? extends RunSource> parts, Box kept, RunShape shape, Workspace space) {
     space.draft.begin(parts, kept);
     Work.ROW_BUILT.count(space.draft.size());
-    if (space.draft.size() == 0) {
-      return null;
-    }
-    var filter = new BloomFilter(space.draft.size());
-    filter.add(space.draft);
-    Run run = new RunBuilder(space, shape).build();
-    run.setFilter(filter);
-    return run;
+    return space.draft.size() == 0 ? null : new RunBuilder(space, shape).build();
   }
 
   /** The places, times and values of some rows from one on. The run outlives the workspace. */

@@ -32,8 +32,13 @@ public final class SecretHash {
 
   /** Evenly spaced keys have evenly spaced sums, which this scatters. */
   public static int finish(long sum) {
+    return (int) (spread(sum) >>> 32);
+  }
+
+  /** The same with more bits, of which the leading ones are the best. */
+  public static long spread(long sum) {
     long mixed = (sum ^ (sum >>> 32)) * 0x9E3779B97F4A7C15L;
-    return (int) (((mixed ^ (mixed >>> 29)) * 0xD1342543DE82EF95L) >>> 32);
+    return (mixed ^ (mixed >>> 29)) * 0xD1342543DE82EF95L;
   }
 
   /** Spreads the leading bits of known hashes. Different ones stay different. */

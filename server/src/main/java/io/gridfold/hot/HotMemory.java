@@ -82,11 +82,12 @@ public final class HotMemory {
       LongConsumer loads,
       LongConsumer runSlabs) {}
 
-  final BlockPool pool;
+  public final BlockPool pool;
   final Executor background;
   final Counters counters;
   final RunIndexes runs;
   final FilterCache filters;
+  private final LongConsumer fingerprintGauge;
   private final long mostHeapBytes;
   private final Map<HotIndex, Use> uses = new LinkedHashMap<>();
   private long poolBytes;
@@ -96,6 +97,7 @@ public final class HotMemory {
   private long runPoolBytes;
 
   private long runHeapBytes;
+  private long fingerprintBytes;
   private long frontBytes;
   private long unsavedBytes;
   private int fronts;
@@ -130,6 +132,8 @@ public final class HotMemory {
                 "gridfold_slab_loads_total", "Ranges of bins that were loaded from files"),
             meters.counter(
                 "gridfold_run_slabs_total", "Segments that were given a slab in memory"));
+    fingerprintGauge =
+        meters.gauge("gridfold_fingerprint_bytes", "Memory held by the fingerprints of late rows");
     runs = new RunIndexes(this);
     filters =
         new FilterCache(
@@ -166,7 +170,7 @@ public final class HotMemory {
     frontBytes += use.frontBytes - before.frontBytes;
     unsavedBytes += use.unsavedBytes - before.unsavedBytes;
     fronts += Long.signum(use.frontBytes) - Long.signum(before.frontBytes);
-    counters.bytes.accept(poolBytes);
+    counters.bytes.accept(poolBytes - fingerprintBytes);
     counters.heapBytes.accept(heapBytes);
     if (!Objects.equals(use.missing, before.missing)) {
       noteMissing(index, use.missing);
@@ -184,7 +188,7 @@ public final class HotMemory {
     heapBytes += onHeap - runHeapBytes;
     runPoolBytes = inPool;
     runHeapBytes = onHeap;
-    counters.bytes.accept(poolBytes);
+    counters.bytes.accept(poolBytes - fingerprintBytes);
     counters.heapBytes.accept(heapBytes);
   }
 
@@ -202,6 +206,26 @@ public final class HotMemory {
   private boolean fitRuns(long moreBytes, int oneIn) {
     return runPoolBytes + moreBytes <= pool.capacityBytes / oneIn
         && runHeapBytes <= mostHeapBytes / oneIn;
+  }
+
+  /** Counts more or fewer bytes that the fingerprints of late rows take. Bins give way to them. */
+  public synchronized void reportFingerprints(long moreBytes, long moreOnHeap) {
+    heapBytes += moreOnHeap;
+    fingerprintBytes += moreBytes;
+    poolBytes += moreBytes;
+    fingerprintGauge.accept(fingerprintBytes);
+    if (moreBytes > 0 && toShrink() instanceof HotIndex index) {
+      index.wake.run();
+    }
+  }
+
+  public synchronized boolean hasRoomForFingerprints(long bytes) {
+    return fingerprintBytes + bytes <= pool.capacityBytes / 4;
+  }
+
+  /** Whether those that no row has lately needed should go. */
+  public synchronized boolean wantsRoomFromFingerprints() {
+    return fingerprintBytes > pool.capacityBytes / 64;
   }
 
   private void noteMissing(HotIndex index, @Nullable Missing bins) {
@@ -235,7 +259,7 @@ public final class HotMemory {
     wakeLoaders();
   }
 
-  synchronized long era() {
+  public synchronized long era() {
     return ticks / TICKS_AN_ERA;
   }
 

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Finds repeats in a tile's segments. Rows in random order of time may be in any of them, so the
@@ -50,14 +51,19 @@ final class Locators {
   /** Oldest first, which is mostly largest first. */
   private volatile List<Group> groups = List.of();
 
+  private final Fingerprints fingerprints;
+  private final Supplier<List<Segment>> segments;
   private final Mappings mappings;
   private int scrubs;
 
-  Locators(Mappings mappings) {
+  Locators(Mappings mappings, Fingerprints fingerprints, Supplier<List<Segment>> segments) {
+    this.segments = segments;
     this.mappings = mappings;
+    this.fingerprints = fingerprints;
   }
 
   void close() {
+    fingerprints.close();
     setGroups(List.of());
   }
 
@@ -109,19 +115,28 @@ final class Locators {
 
   /** Counts time as a store can, so that idle locators give their room on the disk back. */
   void onScrub() {
+    fingerprints.age(segments.get());
     if (++scrubs % IDLE_SCRUBS == 0) {
       setGroups(groups.stream().filter(group -> group.used).toList());
       groups.forEach(group -> group.used = false);
     }
   }
 
-  /** Makes a filter or a locator, or merges two, and says whether it has. */
+  /** Makes fingerprints, a filter or a locator, or merges two, and says whether it has. */
   boolean tend(List<Segment> segments, Folder folder, Filters filters) {
-    // A backlog in order of time passes each segment once, and a filter is far quicker to ask.
     for (Segment segment : segments) {
-      if (segment.run().wantsFilter()) {
-        segment.run().restoreFilter();
-        filters.admit(segment.run());
+      Run run = segment.run();
+      if (run.wantsFingerprints() && fingerprints.hasRoomFor(run)) {
+        if (fingerprints.cover(run, run.restoreFingerprints())) {
+          filters.forget(run);
+          run.setFilter(null);
+        }
+        return true;
+      }
+      // A backlog in order of time passes each segment once, and a filter is far quicker to ask.
+      if (run.wantsFilter()) {
+        run.restoreFilter();
+        filters.admit(run);
         return true;
       }
     }

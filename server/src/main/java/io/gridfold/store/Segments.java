@@ -7,6 +7,7 @@ import io.gridfold.hot.RunIndex;
 import io.gridfold.reading.Box;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -26,6 +27,9 @@ final class Segments extends AbstractList<Segment> {
 
   /** The size of all the files. */
   final long bytes;
+
+  /** Its segments' rows are all earlier than this. */
+  final long endMillis;
 
   final List<TileFile> files;
   private final @Nullable HeadFile head;
@@ -51,6 +55,7 @@ final class Segments extends AbstractList<Segment> {
     bytes = files.stream().mapToLong(one -> one.file().bytes()).sum();
     fromMillis = all.stream().mapToLong(one -> one.run().bounds().fromMillis()).toArray();
     untilMillis = all.stream().mapToLong(one -> one.run().bounds().untilMillis()).toArray();
+    endMillis = Arrays.stream(untilMillis).max().orElse(0);
   }
 
   private static <T> Stream<T> ofKind(List<? extends TileFile> files, Class<T> kind) {

@@ -8,7 +8,7 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Works out readings that share the hash by which segments are ordered. */
 public final class Collisions {
@@ -45,7 +45,12 @@ public final class Collisions {
   }
 
   private static Rows checked(Rows rows) {
-    assertEquals(1, Arrays.stream(new Arrivals(rows).hashes()).distinct().count());
+    assertEquals(
+        1,
+        IntStream.range(0, rows.size())
+            .map(row -> Hashes.reading(Hashes.sensor(rows, row), rows, row))
+            .distinct()
+            .count());
     return rows;
   }
 }

@@ -84,11 +84,12 @@ class RoomComesBackTest {
 
   @Test
   void aHoldKeepsItsOwnFilesButNoLaterOnesOrLocators() throws IOException {
-    // Only rows that go to segments ask for locators.
-    ((NodeStores) stores).hotMemory.allowBeginning(false);
     List<Reading> again = List.copyOf(held);
     delete();
     tick(3 * Mappings.LINGER_TICKS);
+    // Only rows that go to segments ask for locators.
+    var unindexed = new StoreSettings(70, 500, 3, 3000, 16_000, 1000, 0, 0);
+    stores = new NodeStores(withLastingMappings(), tasks::add, new Counters(), unindexed);
     store = stores.create("tile", damage::add);
     store.add(cut, List.of(Reading.rows(again)));
     seal(0);

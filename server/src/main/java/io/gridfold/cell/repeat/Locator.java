@@ -13,6 +13,7 @@ import io.gridfold.reading.Box;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -40,7 +41,9 @@ public record Locator(int bucketBits, MemorySegment buckets, MemorySegment entri
 
   /** The keys of a run with the number 0, in order. It reads the whole run. */
   public static LongSupplier keysOf(Run run) {
-    int[] hashes = Leaves.hashesOf(run);
+    int[] hashes = new int[run.rows()];
+    IntBuffer filled = IntBuffer.wrap(hashes);
+    Leaves.hashesOf(run).forEachBatch((some, _, count) -> filled.put(some, 0, count));
     Arrays.setAll(hashes, row -> SecretHash.shuffle(hashes[row]));
     Arrays.sort(hashes);
     var sorted = Arrays.stream(hashes).iterator();
@@ -85,13 +88,14 @@ public record Locator(int bucketBits, MemorySegment buckets, MemorySegment entri
   public long[] locate(Arrivals arrivals, Box bounds) {
     int count = arrivals.chooseWithin(bounds);
     int[] chosen = arrivals.chosen();
+    int[] hashes = arrivals.hashes(count);
     var found = LongStream.builder();
     var bucket = new Bucket();
     for (int i = 0; i < count; i++) {
       if (i % BATCH == 0) {
-        warm(arrivals.hashes(), chosen, i, Math.min(count, i + BATCH));
+        warm(hashes, chosen, i, Math.min(count, i + BATCH));
       }
-      long key = key(SecretHash.shuffle(arrivals.hashes()[chosen[i]]));
+      long key = key(SecretHash.shuffle(hashes[chosen[i]]));
       int wanted = entry(key, bucketBits);
       bucket.read(bucket(key, bucketBits));
       for (int at = 0; at < bucket.size; at++) {

@@ -73,7 +73,11 @@ public final class SensorFilter {
         return strange;
       }
       int[] added = ids.of(endCode, Math.min(sensors, endCode + Sensors.BATCH));
-      known.addAndFlag(added, new boolean[added.length]);
+      known.addAndFlag(
+          added,
+          IntStream.range(0, added.length).toArray(),
+          added.length,
+          new boolean[added.length]);
       endCode += added.length;
     }
     int[] hashes = new int[count];
