@@ -30,6 +30,10 @@ public final class BloomFilter {
     return filter;
   }
 
+  public static long bytesFor(int rows) {
+    return (long) Long.BYTES * Math.ceilDiv(rows, ROWS_PER_WORD);
+  }
+
   public long bytes() {
     return (long) Long.BYTES * words.length;
   }
@@ -45,7 +49,7 @@ public final class BloomFilter {
       }
       for (int i = 0; i < some; i++) {
         int row = rows[from + i];
-        if ((bits(hashes[row]) & ~seen[i]) == 0) {
+        if (mayHold(seen[i], hashes[row])) {
           rows[kept++] = row;
         }
       }
@@ -73,6 +77,15 @@ public final class BloomFilter {
         words[word] |= bits;
       }
     }
+  }
+
+  /** The word that tells whether it {@link #mayHold} a hash. */
+  public long wordOf(int hash) {
+    return words[word(hash)];
+  }
+
+  public static boolean mayHold(long word, int hash) {
+    return (bits(hash) & ~word) == 0;
   }
 
   private int word(int hash) {

@@ -223,6 +223,11 @@ public final class HotMemory {
     return fingerprintBytes + bytes <= pool.capacityBytes / 4;
   }
 
+  /** What is spare for filters of bins leaves the fronts and the slabs room to grow. */
+  synchronized boolean hasSpareHeap(long bytes) {
+    return heapBytes + bytes <= mostHeapBytes / 4 * 3;
+  }
+
   /** Whether those that no row has lately needed should go. */
   public synchronized boolean wantsRoomFromFingerprints() {
     return fingerprintBytes > pool.capacityBytes / 64;

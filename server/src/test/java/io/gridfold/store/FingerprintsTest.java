@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -154,6 +155,41 @@ class FingerprintsTest {
     Map<Work, Long> again = workOf(sent.subList(0, 5_000).stream().toList());
     assertTrue(again.get(Work.ROW_PROBED) <= 6_000, again.toString());
     rig.verify();
+  }
+
+  /** The same sensors have rows before and after, so only the filters of bins spare the search. */
+  @ParameterizedTest
+  @CsvSource({"67108864,false", "67108864,true", "150000,false"})
+  void aScrambledFeedIsSoonProvenNewWithoutSeekingInSlabs(long hotBytes, boolean restarted) {
+    start(hotBytes, 5);
+    var feed = new LiveFeed(Habit.NONE, 800, rig.random);
+    for (int step = 1; step <= 200; step++) {
+      add(feed.next(50));
+      rig.store.foldTail();
+      rig.settle();
+      if (step % 20 == 0) {
+        rig.checkpoint();
+      }
+    }
+    if (restarted) {
+      reopen();
+    }
+    long fromMillis = LiveFeed.START_MILLIS + 1_000;
+    long untilMillis = feed.nowMillis() - 1_000;
+    assertTrue(workOf(backlog(100, fromMillis, untilMillis)).get(Work.ROW_SOUGHT) > 50);
+    for (int round = 0; round < 100; round++) {
+      add(backlog(50, fromMillis, untilMillis));
+      rig.settle();
+    }
+    assertTrue(workOf(backlog(1_000, fromMillis, untilMillis)).get(Work.ROW_SOUGHT) < 40);
+    add(List.copyOf(sent));
+    rig.verify();
+
+    for (int era = 0; era < 6; era++) {
+      passEra();
+      rig.checkpoint();
+    }
+    assertTrue(workOf(backlog(100, fromMillis, untilMillis)).get(Work.ROW_SOUGHT) > 50);
   }
 
   @Test

@@ -69,31 +69,43 @@ final class Repeats {
   }
 
   static void seek(SlabVersion version, Rows rows, int[] chosen, int count, IntConsumer held) {
-    // The access has at least these files.
+    int[] sought = new int[count];
+    int[] bins = new int[count];
+    int size = 0;
+    for (int i = 0; i < count; i++) {
+      long time = rows.timeMillis()[chosen[i]];
+      sought[size] = chosen[i];
+      bins[size] = version.binAt(time);
+      size += time >= version.fromMillis() && time < version.untilMillis() ? 1 : 0;
+    }
+    size = version.stored.binFilters.keepLikely(rows, sought, bins, size);
+    size = size == 0 ? 0 : keepKnownSensors(version, rows, sought, bins, size);
+    if (size > 0) {
+      Work.ROW_SOUGHT.count(size);
+      version.stored.binFilters.onSought(version, bins, size);
+      try (var access = new SlabAccess(version)) {
+        var search = OWN.get().new Search(version, access, rows, held);
+        search.sift(sought, bins, size);
+        search.decide();
+      }
+    }
+  }
+
+  /** Leaves out the rows of saved bins whose sensors are in none of the slab's files. */
+  private static int keepKnownSensors(
+      SlabVersion version, Rows rows, int[] sought, int[] bins, int count) {
     List<SlabFile> files = version.filesNow();
     int savedBins = files.isEmpty() ? 0 : files.getLast().outline.endBin();
     int savedCodes = files.isEmpty() ? 0 : files.getLast().outline.sensors().endCode();
-    try (var access = new SlabAccess(version)) {
-      boolean[] strange =
-          version.stored.savedSensors.strangers(rows, chosen, count, savedCodes, version::idHashes);
-      int[] sought = new int[count];
-      int[] bins = new int[count];
-      int size = 0;
-      for (int i = 0; i < count; i++) {
-        long time = rows.timeMillis()[chosen[i]];
-        int bin = version.binAt(time);
-        if (time >= version.fromMillis()
-            && bin < version.endBin
-            && (!strange[i] || bin >= savedBins)) {
-          sought[size] = chosen[i];
-          bins[size++] = bin;
-        }
-      }
-      Work.ROW_SOUGHT.count(size);
-      var search = OWN.get().new Search(version, access, rows, held);
-      search.sift(sought, bins, size);
-      search.decide();
+    boolean[] strange =
+        version.stored.savedSensors.strangers(rows, sought, count, savedCodes, version::idHashes);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      sought[kept] = sought[i];
+      bins[kept] = bins[i];
+      kept += !strange[i] || bins[i] >= savedBins ? 1 : 0;
     }
+    return kept;
   }
 
   /** The search for one batch. */

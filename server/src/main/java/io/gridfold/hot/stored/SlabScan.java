@@ -128,6 +128,12 @@ public final class SlabScan {
     return this;
   }
 
+  /** Leaves {@link #sensors} as it is, so that bins in memory need no file. */
+  SlabScan withoutSensors() {
+    withSensors = false;
+    return this;
+  }
+
   /** The rows of the batch, which may be none. */
   public int size() {
     return size;

@@ -51,6 +51,7 @@ public final class StoredSlab {
   final Epochs readers;
   final @Nullable UnsavedSensors unsavedSensors;
   final SensorFilter savedSensors = new SensorFilter();
+  public final BinFilters binFilters = new BinFilters();
 
   /** What memory has, in order. The writer's range reaches to the end of every version. */
   volatile Slab.View[] memory = {};
@@ -193,7 +194,7 @@ public final class StoredSlab {
   }
 
   public long heapBytes() {
-    long bytes = kind.caches().bytes() + savedSensors.bytes();
+    long bytes = kind.caches().bytes() + savedSensors.bytes() + binFilters.bytes();
     for (ResidentBins resident : residents) {
       bytes += resident.slab().layoutBytes();
     }
@@ -234,6 +235,7 @@ public final class StoredSlab {
   public void forgetTotals() {
     files.list.forEach(SlabFile::age);
     savedSensors.age(files.endCode());
+    binFilters.age();
     if (residents.isEmpty()) {
       kind = kind.forgetting(savedBoxes);
     }
