@@ -58,6 +58,28 @@ class PlainRowsTest {
     assertTrue(whole > 1500, whole + " inputs had no fault");
   }
 
+  /** They lie around midnights, the clock and the last valid time, and some digits are wrong. */
+  @Test
+  void timesInNoOrderReadAsTheyDoWithNoPlainRows() throws IOException {
+    for (int trial = 0; trial < 3_000; trial++) {
+      InputOptions options = Inputs.options(OPTIONS[2 + random.nextInt(5)]).droppingTags();
+      var csv = new StringBuilder("sensor,time,lat,lon,value\n");
+      long start = Inputs.NOW + random.nextLong(-2 * Times.DAY_MILLIS, Times.DAY_MILLIS);
+      for (int row = 0; row < 30; row++) {
+        var time = new StringBuilder("" + Instant.ofEpochMilli(start + random.nextInt(9_000_000)));
+        if (random.nextInt(5) == 0) {
+          time.setCharAt(random.nextInt(8, 19), "0246789:T/".charAt(random.nextInt(10)));
+        }
+        csv.append("a,").append(time).append(",1,2,3\n");
+      }
+      String text = csv.toString();
+      assertEquals(
+          Inputs.outcome(InputFormat.CSV, text, options.withoutPlainRows(), 0),
+          Inputs.outcome(InputFormat.CSV, text, options, 0),
+          text);
+    }
+  }
+
   @Test
   void usualRowsArePlainWhereverTheBytesAtHandEnd() throws IOException {
     for (int most = 1; most < 300; most++) {

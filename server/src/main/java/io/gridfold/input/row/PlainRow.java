@@ -44,6 +44,10 @@ public final class PlainRow {
 
   private long minuteTail;
   private long minuteMillis = NONE;
+
+  /** When that minute's day starts, if its times are all valid too. */
+  private long dayMillis = NONE;
+
   private byte[] unescaped = {};
 
   /** Where the sensor is in the text, or -1 if it is in {@link #unescaped}. */
@@ -373,8 +377,8 @@ public final class PlainRow {
     long head = text.word(from);
     long tail = text.word(from + Long.BYTES);
     if (head == minuteHead
-        && tail == minuteTail
         && minuteMillis != NONE
+        && (tail == minuteTail || turnToMinute(tail))
         && readWithinMinute(from)) {
       timeMillis += minuteMillis;
       return true;
@@ -393,8 +397,34 @@ public final class PlainRow {
       minuteHead = head;
       minuteTail = tail;
       minuteMillis = timeMillis - withinMinute;
+      long day = minuteMillis - sinceMidnight(tail);
+      boolean isAllValid = day >= Times.AMBIGUOUS_BELOW_MILLIS && day <= clockMillis.getAsLong();
+      dayMillis =
+          isAllValid && day % Times.DAY_MILLIS == 0 && sinceMidnight(tail) >= 0 ? day : NONE;
     }
     return true;
+  }
+
+  /** Moves to another minute of the same day, as the rows of a backlog do all the time. */
+  private boolean turnToMinute(long tail) {
+    long millis = sinceMidnight(tail);
+    if (dayMillis == NONE || (tail ^ minuteTail) << 40 != 0 || millis < 0) {
+      return false;
+    }
+    minuteTail = tail;
+    minuteMillis = dayMillis + millis;
+    return true;
+  }
+
+  /** The time of day in a word that ends with {@code hh:mm}, or -1. */
+  private static long sinceMidnight(long tail) {
+    long hours = PlainText.digits(tail >>> 24, 2, 2);
+    long minutes = PlainText.digits(tail >>> 48, 2, 2);
+    boolean isTime =
+        PlainText.countDigits(tail >>> 24) == 2
+            && (byte) (tail >>> 40) == ':'
+            && PlainText.countDigits(tail >>> 48) == 2;
+    return isTime && hours < 24 && minutes < 60 ? 60_000 * (60 * hours + minutes) : -1;
   }
 
   /** Reads a time's end, which is {@code :ssZ} or {@code :ss.SSSZ}, as if its minute began at 0. */
