@@ -101,7 +101,8 @@ class FingerprintsTest {
   void noRepeatIsStoredWhateverHappensBetweenTheTwoSends(Habit habit) {
     for (int seed = 0; seed < Integer.getInteger("seeds", 4); seed++) {
       start(
-          new long[] {PLENTY, 1 << 20, 1 << 18, 1 << 16}[seed % 4], 100L * seed + habit.ordinal());
+          new long[] {PLENTY, 1 << 20, 1 << 18, 1 << 16}[seed % 4],
+          100L * seed + habit.name().hashCode());
       Random random = rig.random;
       var feed = new LiveFeed(habit, 800, random);
       CompletableFuture<?> sealing = CompletableFuture.completedFuture(null);
