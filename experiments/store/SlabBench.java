@@ -57,7 +57,7 @@ public final class SlabBench {
   final Disk disk;
   final long origin;
   final Box tile;
-  final HotShape shape = HotShape.of(HotShape.MOST_BIN_ROWS, 1L << 30);
+  final HotShape shape = HotShape.of(HotShape.MOST_BIN_ROWS, 9L << 30, 1L << 30);
   final Epochs readers = new Epochs(new BlockPool(2L << 30));
   final SensorTable table = new SensorTable();
   final List<Reading> kept = new ArrayList<>();

@@ -47,10 +47,15 @@ public final class StoreBench {
   static final int PERIOD = Integer.getInteger("period", 5_000);
   static final int TILES = Integer.getInteger("tiles", 12);
   static final int SAMPLE = Integer.getInteger("sample", 1);
+  static final int FIRST = Integer.getInteger("first", 0);
   static final long HISTORY = Integer.getInteger("history", 1140) * 1000L;
   static final long LIVE = Integer.getInteger("live", 30) * 1000L;
   static final long WINDOW = Integer.getInteger("window", 600) * 1000L;
   static final long CHECKPOINT = Integer.getInteger("checkpoint", 30) * 1000L;
+
+  /** A small node with no hot index has a checkpoint at so many rows, such as 150,000. */
+  static final long UNSAVED_ROWS = Long.getLong("unsavedRows", Long.MAX_VALUE);
+
   static final long FOLD_MILLIS = Integer.getInteger("foldMillis", 250);
   static final long HISTORY_STEP = Integer.getInteger("stepMillis", PERIOD / 100);
 
@@ -125,7 +130,7 @@ public final class StoreBench {
     var boxes = new ArrayList<Box>();
     divide(Box.ALL, IntStream.range(0, 20_000).mapToObj(i -> FLEET.reading(WORLD, i)).toList(), TILES, boxes);
     List<Tile> tiles =
-        IntStream.range(0, TILES).filter(i -> i % SAMPLE == 0).parallel().mapToObj(i -> new Tile(i, boxes.get(i), stores)).toList();
+        IntStream.range(0, TILES).filter(i -> i % SAMPLE == FIRST).parallel().mapToObj(i -> new Tile(i, boxes.get(i), stores)).toList();
     var threads = new ArrayList<Thread>();
     for (int i = 0; i < THREADS; i++) {
       int thread = i;
@@ -196,7 +201,10 @@ public final class StoreBench {
         long start = THREAD.getCurrentThreadCpuTime();
         tile.store.add(at, List.of(rows));
         long added = THREAD.getCurrentThreadCpuTime();
-        if ((at + CHECKPOINT * tile.number / TILES) % CHECKPOINT < step || at == last) {
+        if ((at + CHECKPOINT * tile.number / TILES) % CHECKPOINT < step
+            || at == last
+            || stores.needsCheckpoint()
+            || tile.store.size().rows() - tile.store.size().sealedRows() > UNSAVED_ROWS) {
           // A job that waited for memory runs on the thread that freed it, and may fall behind.
           while (!tile.sealing.isDone()) {
             LockSupport.parkNanos(100_000);
@@ -206,7 +214,7 @@ public final class StoreBench {
         if (at % FOLD_MILLIS < step) {
           tile.store.foldTail();
         }
-        if (tile.number == 0 && at % 100 < step) {
+        if (tile.number == FIRST && at % 100 < step) {
           stores.hotMemory.tick();
         }
         for (Runnable task; (task = TASKS.get().poll()) != null; ) {

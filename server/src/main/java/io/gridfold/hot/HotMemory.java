@@ -103,7 +103,6 @@ public final class HotMemory {
   private int fronts;
   private long ticks;
   private int loads;
-  private boolean allowed = true;
 
   /** The indexes that miss bins, by rank, with the bytes of those. No rank is empty. */
   private final TreeMap<ReplicaRank, Map<HotIndex, Long>> missing = new TreeMap<>();
@@ -194,9 +193,8 @@ public final class HotMemory {
 
   /** The slabs of runs may take their share, and up to a quarter while loads could have that. */
   synchronized boolean hasRoomForRuns(long bytes) {
-    return allowed
-        && (fitRuns(bytes, RUNS_ONE_IN)
-            || (fitRuns(bytes, 4) && missing.isEmpty() && bytes <= spareBytes()));
+    return fitRuns(bytes, RUNS_ONE_IN)
+        || (fitRuns(bytes, 4) && missing.isEmpty() && bytes <= spareBytes());
   }
 
   synchronized boolean wantsRoomFromRuns() {
@@ -331,14 +329,9 @@ public final class HotMemory {
     return lacksRoom || poolBytes > pool.capacityBytes / 32 * 31 || heapBytes > mostHeapBytes;
   }
 
-  /** A front that has begun goes on. */
-  public synchronized void allowBeginning(boolean allow) {
-    allowed = allow;
-  }
-
   /** Slabs fill the heap's share in the end, so they do not count: the oldest will make room. */
   synchronized boolean mayBegin() {
-    return allowed && pool.capacityBytes > 0 && !areFrontsOver();
+    return pool.capacityBytes > 0 && !areFrontsOver();
   }
 
   /**

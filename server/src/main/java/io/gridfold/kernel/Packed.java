@@ -2,6 +2,7 @@ package io.gridfold.kernel;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
@@ -18,7 +19,10 @@ public final class Packed {
 
   static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
 
-  private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ORDER);
+  /** The quick compiler makes a plain load of this, and three times as much of a layout's. */
+  private static final VarHandle LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ORDER).varHandle();
+
   private static final int ADDRESS_BITS = 56;
 
   /** For each width, the lowest bit of as many numbers as a load at any bit gives whole. */
@@ -85,8 +89,17 @@ public final class Packed {
   }
 
   public static long get(long column, long row) {
-    int width = widthOf(column);
-    return (word(address(column, row)) >>> ((row * width) & 7)) & mask(width);
+    return bitsFrom(bit(column, row)) & mask(widthOf(column));
+  }
+
+  /** The address of a row, in bits. */
+  static long bit(long column, long row) {
+    return (column << Byte.SIZE >>> 5) + row * widthOf(column);
+  }
+
+  /** At least 57 bits, or all 64 from the start of a byte. */
+  static long bitsFrom(long bit) {
+    return (long) LONG.get(ALL, bit >>> 3) >>> ((int) bit & 7);
   }
 
   /**
@@ -115,7 +128,7 @@ public final class Packed {
   }
 
   static long word(long address) {
-    return ALL.get(LONG, address);
+    return (long) LONG.get(ALL, address);
   }
 
   /**
@@ -130,7 +143,7 @@ public final class Packed {
     long word = word(at) & ~(-1L << held);
     for (int i = from; i < until; i++) {
       word |= (numbers[i] - origin) << held;
-      ALL.set(LONG, at, word);
+      LONG.set(ALL, at, word);
       held += width;
       at += held >> 3;
       word = width == Long.SIZE ? 0 : word >>> (held & -8);

@@ -63,7 +63,8 @@ public record StoreSettings(
     int tailRows = segmentRows < 1 << 21 ? segmentRows / 64 : LARGE_TAIL_ROWS;
     int binRows =
         Integer.highestOneBit(
-            Math.clamp(hotBytes / HOT_BYTES_A_BIN_ROW, 1 << 10, HotShape.MOST_BIN_ROWS));
+            Math.clamp(
+                hotBytes / HOT_BYTES_A_BIN_ROW, HotShape.LEAST_BIN_ROWS, HotShape.MOST_BIN_ROWS));
     return new StoreSettings(
         1024, tailRows, binRows, 1 << 20, segmentRows, 3_600_000, cacheBytes, hotBytes);
   }
@@ -81,13 +82,10 @@ public record StoreSettings(
     return new RunShape(leafRows, slabRows, recentMillis);
   }
 
-  HotShape hotShape() {
-    return HotShape.of(binRows, Math.min(recentMillis, HOT_MILLIS));
-  }
-
-  /** Whether even the smallest bins leave the hot indexes room for few slabs. */
-  boolean hasSmallHotIndex() {
-    return hotBytes < (long) HOT_BYTES_A_BIN_ROW * binRows;
+  public HotShape hotShape() {
+    // Heads of fuller bins need heap too.
+    long roomBytes = Math.min(hotBytes, hotHeapBytes() / 2);
+    return HotShape.of(binRows, roomBytes, Math.min(recentMillis, HOT_MILLIS));
   }
 
   /** The heap for the indexes' heads, sensors, bounds and saved boxes. */

@@ -57,9 +57,6 @@ public interface Stores {
    */
   int coldRanks();
 
-  /** Whether a tile may begin a hot index that has room for few slabs. At first it may. */
-  void allowSmallHotIndexes(boolean allowed);
-
   /** Whether a store is rewriting an old hour, or taking one from another replica. */
   boolean isRegrouping();
 

@@ -67,6 +67,6 @@ class HotMemoryTest {
   }
 
   private HotIndex index() {
-    return new HotIndex(HotShape.of(4, 1_000), memory, () -> {}, Hold::close);
+    return new HotIndex(HotShape.of(4, 0, 1_000), memory, () -> {}, Hold::close);
   }
 }

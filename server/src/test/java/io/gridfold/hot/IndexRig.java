@@ -38,7 +38,7 @@ final class IndexRig {
   /** An empty one, which may share another's memory. */
   IndexRig(long spanMillis, HotMemory shared) {
     memory = shared != null ? shared : new HotMemory(Runnable::run, 32 << 20, 1 << 30, counters);
-    index = new HotIndex(HotShape.of(1_024, spanMillis), memory, () -> {}, Hold::close);
+    index = new HotIndex(HotShape.of(1_024, 0, spanMillis), memory, () -> {}, Hold::close);
     index.begin(new long[FeedOrder.SAMPLES], Box.ALL);
   }
 

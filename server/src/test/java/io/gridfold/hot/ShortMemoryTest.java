@@ -69,7 +69,7 @@ class ShortMemoryTest {
 
   @Test
   void aWindowWithAFixedStartStillReachesItsFirstBinOnceTheFeedHasMovedOn() {
-    var demand = new Demand(HotShape.of(1_024, WINDOW_MILLIS), () -> {});
+    var demand = new Demand(HotShape.of(1_024, 0, WINDOW_MILLIS), () -> {});
     demand.advanceTo(20_000);
     demand.want(10_000);
     demand.advanceTo(24_000);

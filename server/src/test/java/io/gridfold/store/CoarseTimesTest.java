@@ -128,7 +128,7 @@ class CoarseTimesTest {
         new StoreSettings(1_024, 2_048, 8_192, 1 << 20, SEGMENT_ROWS, HOUR, 1 << 28, 1 << 27);
     rig = new Rig(largeBins, Feed.Kind.TRAFFIC, 1);
     report(START, 150_000, _ -> 0);
-    report(START + 1_000, 20_000, _ -> 0);
+    report(START + 5_000, 20_000, _ -> 0);
     rig.checkpoint();
     assertTrue(slabs().getFirst().rows().rows() > SEGMENT_ROWS);
     var rule = ErasureRule.of(List.of(Box.ALL), Long.MIN_VALUE, Long.MAX_VALUE, Set.of("c7"));

@@ -179,7 +179,7 @@ class HotIndexTest {
   @ParameterizedTest
   @ValueSource(ints = {8_000, 8_500})
   void aFeedThatOutgrowsItsBinsGetsANewSlabAtOnce(int calmRows) {
-    start(Habit.NONE, 1_024, 4_000, PLENTY, FOR_EVER, 1);
+    start(Habit.NONE, 1_000, 4_000, PLENTY, FOR_EVER, 1);
     add(calmRows);
     long splits = rig.counters.get("gridfold_cell_splits_total");
     for (int millis = 0; millis < 300; millis += 5) {
@@ -317,7 +317,7 @@ class HotIndexTest {
   /** The backlog has twenty times the rows of the feed. */
   @Test
   void aBacklogNeitherFillsTheHeadNorEndsTheSlab() {
-    start(Habit.NONE, 1_024, 40, PLENTY, FOR_EVER, 1);
+    start(Habit.NONE, 1_000, 40, PLENTY, FOR_EVER, 1);
     add(40_000);
     long calm = hot().headRows();
     long held = hot().rows();

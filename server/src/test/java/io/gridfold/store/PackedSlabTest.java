@@ -155,8 +155,10 @@ class PackedSlabTest {
   }
 
   private void fill(int binRows, int rows, int rowsAMilli, int sideE7, LongUnaryOperator valueE6) {
+    // With more heap, the bins would be fuller.
+    long cacheBytes = 128L * binRows;
     var settings =
-        new StoreSettings(1_024, 1 << 17, binRows, 1 << 20, 1 << 20, 1L << 40, 1 << 28, 1 << 26);
+        new StoreSettings(1_024, 1 << 17, binRows, 1 << 20, 1 << 20, 1L << 40, cacheBytes, 1 << 26);
     rig = new Rig(settings, Feed.Kind.TRAFFIC, 1);
     for (int first = 0; first < rows; first += 100) {
       rig.add(

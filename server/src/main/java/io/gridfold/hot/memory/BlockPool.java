@@ -15,6 +15,12 @@ public final class BlockPool {
   /** No hole is large enough. */
   public static final class FullException extends RuntimeException {
     private static final long serialVersionUID = 1;
+
+    public final long bytes;
+
+    FullException(long bytes) {
+      this.bytes = bytes;
+    }
   }
 
   /** A pool this small overwrites what is freed, so that tests see a reader that comes too late. */
@@ -53,7 +59,7 @@ public final class BlockPool {
     long bytes = Memory.wholeLines(Math.max(1, leastBytes));
     Block hole = bySize.ceiling(new Block(0, bytes));
     if (hole == null) {
-      throw new FullException();
+      throw new FullException(bytes);
     }
     removeHole(hole);
     addHole(new Block(hole.address() + bytes, hole.bytes() - bytes));

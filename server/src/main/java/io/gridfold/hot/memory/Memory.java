@@ -2,6 +2,7 @@ package io.gridfold.hot.memory;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
@@ -15,10 +16,11 @@ public final class Memory {
   public static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
   public static final int LINE_BYTES = 64;
 
-  private static final ValueLayout.OfShort SHORT =
-      ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ORDER);
-  private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ORDER);
-  private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ORDER);
+  private static final VarHandle SHORT =
+      ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ORDER).varHandle();
+  private static final VarHandle INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ORDER).varHandle();
+  private static final VarHandle LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ORDER).varHandle();
 
   private Memory() {}
 
@@ -27,27 +29,27 @@ public final class Memory {
   }
 
   public static short getShort(long address) {
-    return ALL.get(SHORT, address);
+    return (short) SHORT.get(ALL, address);
   }
 
   public static int getInt(long address) {
-    return ALL.get(INT, address);
+    return (int) INT.get(ALL, address);
   }
 
   public static long getLong(long address) {
-    return ALL.get(LONG, address);
+    return (long) LONG.get(ALL, address);
   }
 
   public static void putShort(long address, short number) {
-    ALL.set(SHORT, address, number);
+    SHORT.set(ALL, address, number);
   }
 
   public static void putInt(long address, int number) {
-    ALL.set(INT, address, number);
+    INT.set(ALL, address, number);
   }
 
   public static void putLong(long address, long number) {
-    ALL.set(LONG, address, number);
+    LONG.set(ALL, address, number);
   }
 
   public static void copy(long from, long to, long bytes) {

@@ -158,7 +158,6 @@ public final class Tiles {
       }
     }
     seenCut = context.view().cut();
-    configureStores();
     reconcile();
     context.tickEvery(TICK_NANOS, replicas::isEmpty, this::tick);
   }
@@ -541,18 +540,11 @@ public final class Tiles {
     progressListeners.forEach(Runnable::run);
   }
 
-  private void configureStores() {
-
-    // It would hold little of a window, and running and compiling it starves a cold cluster.
-    stores.allowSmallHotIndexes(!context.hasManySmallNodes());
-  }
-
   private void tick() {
     if (!awake.stream()
         .allMatch(replica -> replica.follower instanceof Follower follower && follower.isIdle())) {
       context.feed().rouse();
     }
-    configureStores();
     context.map().gaps().holds().forEach(hold -> reconcile(hold.tile()));
     if (rankedAt != context.map().nodesChangedAt()) {
       rankedAt = context.map().nodesChangedAt();

@@ -85,7 +85,7 @@ public final class SlabRig {
     private static final long serialVersionUID = 1;
   }
 
-  final HotShape shape = HotShape.of(1_024, 1L << 40);
+  final HotShape shape = HotShape.of(1_024, 0, 1L << 40);
   final Epochs readers = new Epochs(new BlockPool(60 << 20));
   final List<Row> written = new ArrayList<>();
   final SlabWriter writer;

@@ -68,6 +68,8 @@ record Size(
     var memory = new MemoryAccount(memoryMib);
     Tuning tuning = Tuning.standard(memory.memoryBytes());
     StoreSettings store = StoreSettings.standard(memory.memoryBytes() / 8, memory.hotBytes());
+    // Bins that are scaled down never get fuller, as a small node's do in every busy tile.
+    int binRows = tuning.isSmall() ? store.hotShape().mostBinRows() / 2 : store.binRows();
     return new Settings(tuning, store, nodeCores)
         .with("rowWeight", rowWeight)
         .with("tileRowsPerSecond", tuning.tileRowsPerSecond() / rowWeight)
@@ -78,7 +80,7 @@ record Size(
         .with("copyBytesPerSecond", tuning.copyBytesPerSecond() / rowWeight)
         .with("leafRows", 32)
         .with("tailRows", store.tailRows() / rowWeight)
-        .with("binRows", store.binRows() / rowWeight)
+        .with("binRows", binRows / rowWeight)
         .with("slabRows", store.slabRows() / rowWeight)
         .with("segmentRows", store.segmentRows() / rowWeight)
         .with("cacheBytes", store.cacheBytes() / rowWeight)

@@ -33,8 +33,7 @@ public enum Cost {
   ROW_BUILT(196, Code.BUILDING, Per.ROW),
   ROW_SCANNED(1.3, Code.STORED_SEARCH, Per.ROW),
   HOT_PART_SEARCHED(45_000, Code.HOT_SEARCH, Per.EVENT),
-  STORED_PART_SEARCHED(45_000, Code.STORED_SEARCH, Per.EVENT),
-  /** The same beside a hot index, where segments hold only late rows. */
+  /** Beside a hot index, segments hold only late rows. */
   SIDE_PART_SEARCHED(20_000, Code.STORED_SEARCH, Per.EVENT);
 
   /** A sync also waits so long for the disk. */
@@ -94,7 +93,7 @@ public enum Cost {
     this.per = per;
   }
 
-  static Cost of(Work work, boolean smallNode) {
+  static Cost of(Work work) {
     return switch (work) {
       case ROW_ADDED -> ROW_ADDED;
       case ROW_FILTERED -> ROW_FILTERED;
@@ -105,7 +104,7 @@ public enum Cost {
       case ROW_BUILT -> ROW_BUILT;
       case ROW_SCANNED -> ROW_SCANNED;
       case HOT_PART_SEARCHED -> HOT_PART_SEARCHED;
-      case STORED_PART_SEARCHED -> smallNode ? STORED_PART_SEARCHED : SIDE_PART_SEARCHED;
+      case STORED_PART_SEARCHED -> SIDE_PART_SEARCHED;
     };
   }
 
