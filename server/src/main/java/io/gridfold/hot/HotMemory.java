@@ -82,7 +82,7 @@ public final class HotMemory {
       LongConsumer loads,
       LongConsumer runSlabs) {}
 
-  public final BlockPool pool;
+  final BlockPool pool;
   final Executor background;
   final Counters counters;
   final RunIndexes runs;

@@ -1,7 +1,7 @@
 package io.gridfold.store;
 
-import static io.gridfold.store.FingerprintTable.AT_ONCE;
-import static io.gridfold.store.FingerprintTable.GENERATIONS;
+import static io.gridfold.hot.FingerprintTable.AT_ONCE;
+import static io.gridfold.hot.FingerprintTable.GENERATIONS;
 
 import io.gridfold.cell.Arrivals;
 import io.gridfold.cell.Probe;
@@ -10,6 +10,7 @@ import io.gridfold.cell.Run;
 import io.gridfold.cell.RunShare;
 import io.gridfold.cell.RunSource;
 import io.gridfold.env.Work;
+import io.gridfold.hot.FingerprintTable;
 import io.gridfold.hot.HotMemory;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
@@ -329,7 +330,7 @@ final class Fingerprints {
       endGenerationsOf(tables.getLast());
     }
     if (nextGeneration % GENERATIONS == 0) {
-      tables.add(new Table(new FingerprintTable(memory.pool), nextGeneration / GENERATIONS));
+      tables.add(new Table(new FingerprintTable(memory), nextGeneration / GENERATIONS));
       memory.reportFingerprints(0, tables.getLast().entries.heapBytes());
     }
     return nextGeneration++;

@@ -4,7 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.Work;
-import io.gridfold.hot.memory.BlockPool;
+import io.gridfold.hot.FingerprintTable;
+import io.gridfold.hot.HotMemory;
 import io.gridfold.store.LiveFeed.Habit;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -219,7 +220,7 @@ class FingerprintsTest {
 
   @Test
   void aTableNamesEveryGenerationThatHasAFingerprintAsItGrows() {
-    var table = new FingerprintTable(new BlockPool(PLENTY));
+    var table = new FingerprintTable(new HotMemory(_ -> {}, PLENTY, PLENTY, new Counters()));
     var random = new Random(4);
     var expected = new HashMap<Long, Long>();
     for (int batch = 0; batch < 2_000; batch++) {

@@ -1,14 +1,14 @@
 package io.gridfold.hot.stored;
 
 import io.gridfold.cell.BloomFilter;
-import io.gridfold.cell.codec.Hashes;
-import io.gridfold.cell.codec.Pairs;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.OutdatedException;
+import io.gridfold.env.SecretHash;
 import io.gridfold.env.Work;
 import io.gridfold.hot.slab.Bins;
 import io.gridfold.hot.slab.HotShape;
 import io.gridfold.hot.slab.Slab;
+import io.gridfold.hot.slab.Splits;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import java.util.Arrays;
@@ -105,7 +105,10 @@ public final class BinFilters {
   }
 
   private static int hash(long timeMillis, int lonE7, int latE7, long valueE6) {
-    return Hashes.reading(0, timeMillis, Pairs.of(lonE7, latE7), valueE6);
+    return SecretHash.finish(
+        SecretHash.term(0, timeMillis)
+            + SecretHash.term(1, Splits.place(lonE7, latE7))
+            + SecretHash.term(2, valueE6));
   }
 
   /** Counts rows that are sought in these bins. */

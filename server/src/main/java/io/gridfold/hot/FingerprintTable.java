@@ -1,10 +1,10 @@
-package io.gridfold.store;
+package io.gridfold.hot;
 
-import io.gridfold.cell.codec.Planes;
 import io.gridfold.env.SecretHash;
 import io.gridfold.hot.memory.Block;
 import io.gridfold.hot.memory.BlockPool;
 import io.gridfold.hot.memory.Memory;
+import io.gridfold.kernel.Packed;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
 
@@ -16,10 +16,10 @@ import java.util.Arrays;
  * is those bits and a generation. A line is a count and up to 15 entries, and a full one overflows
  * into the next. Shards grow one by one, so the table needs neither a large hole nor a long pause.
  */
-final class FingerprintTable {
-  static final int GENERATIONS = Long.SIZE;
-  static final int BYTES_A_ROW = 7;
-  static final int AT_ONCE = 256;
+public final class FingerprintTable {
+  public static final int GENERATIONS = Long.SIZE;
+  public static final int BYTES_A_ROW = 7;
+  public static final int AT_ONCE = 256;
 
   private static final int GENERATION_BITS = 6;
   private static final int LINE_ENTRIES = 15;
@@ -56,36 +56,36 @@ final class FingerprintTable {
   /** Once a shard has found no room to grow, it adds no more. */
   private boolean isFull;
 
-  FingerprintTable(BlockPool pool) {
-    this.pool = pool;
-    int bits = Planes.bits(pool.capacityBytes) - POOL_BITS_A_SHARD;
+  public FingerprintTable(HotMemory memory) {
+    pool = memory.pool;
+    int bits = Packed.bitsOf(pool.capacityBytes) - POOL_BITS_A_SHARD;
     sizes = new int[1 << Math.clamp(bits, 0, MOST_SHARD_BITS)];
     shards = new long[sizes.length];
     Arrays.fill(shards, EMPTY);
   }
 
   /** The time tells apart readings of a large table that have the same hash. */
-  static long fingerprint(int hash, long timeMillis) {
+  public static long fingerprint(int hash, long timeMillis) {
     return SecretHash.spread(SecretHash.term(0, timeMillis) + SecretHash.term(1, hash));
   }
 
-  long bytes() {
+  public long bytes() {
     return bytes;
   }
 
-  long heapBytes() {
+  public long heapBytes() {
     return (long) Long.BYTES * (shards.length + lines.length) + (long) Integer.BYTES * sizes.length;
   }
 
-  long rows() {
+  public long rows() {
     return rows;
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return isFull;
   }
 
-  void free() {
+  public void free() {
     for (int number = 0; number < shards.length; number++) {
       replace(number, EMPTY);
     }
@@ -95,7 +95,7 @@ final class FingerprintTable {
    * Replaces each fingerprint by a bit for each generation that may have it. It also adds each to a
    * generation, unless that is negative.
    */
-  void findOrAdd(long[] prints, int count, int generation) {
+  public void findOrAdd(long[] prints, int count, int generation) {
     fetch(prints, count);
     for (int i = 0; i < count; i++) {
       int number = shardOf(prints[i]);
