@@ -13,6 +13,7 @@ With a bit in the last record, the simulation then passed, and real nodes still 
 
 **Cost.** With the option, a first run has the second sync too.
 
-**What is left.** Without the option a damaged log is taken for an old one, as in 0.6.0, so it can lose writes beside an emptied member. That takes two disks at fault.
+**Without the option** a damaged log was still taken for an old one, as in 0.6.0, and lost writes beside an emptied member. A certain loss now counts as blank there too. Two damaged logs of three therefore wait for an operator, since only they may have had a write.
+What is left is [the last record](damaged-last-record-beside-an-empty-member.md).
 
 **Test.** `KnownOutagesTest.norDoesADamagedLogVouchForTheHistoryBesideAnEmptyOne`.

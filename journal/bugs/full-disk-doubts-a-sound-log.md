@@ -1,4 +1,4 @@
-# A full disk leaves a sound log in doubt (open)
+# A full disk left a sound log in doubt
 
 **Found by** an independent test of the rules for starts. The fix for a damaged last record had caused it, and no release had it.
 
@@ -6,6 +6,11 @@
 
 **Cause.** Without room `reach` is deleted, since it would vouch for an earlier end. A later append to the log fails at a block's end and leaves half a frame, which nothing then tells from damage.
 
-**Not fixed.** Failing the sync in place of deleting `reach` would keep a member on a full disk from voting, which is a commoner outage. `reach` needs room of its own, as the log has. Undoing the cause would bring back a lost write, which is worse than this wait.
+**Fix.** A member with fellows keeps one record in `reach` and writes over it, which needs no room. A crash tears only one of the two files, and either says enough.
+Room beside it, as the log has, would have read as a torn tail. Failing the sync would have kept a member on a full disk from voting.
 
-**Test.** `known-issues/full-disk-doubts-a-sound-log.py`.
+A log that is written over its own room always ends in a bad tail, so a cut between the two syncs still left it in doubt. A `reach` that is just one sound record behind now shows that nothing later was acknowledged. That also clears a former leader that lost power just after shortening its log, which counted as blank.
+
+**Cost.** A file system that copies on write may refuse that write too. The file then goes, as before.
+
+**Test.** `regressions/full-disk-doubts-a-sound-log.py`, and `TrustedLogTest`.

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file of frames, each a length, a CRC-32C and a body. It begins atomically with one frame, and
- * each later one is synced before the next is written. So a crash can tear only the last, and never
- * the first. Frames are read and written in steps, and never held whole. Owned by the consensus
- * loop.
+ * each later one is synced before the next is written. So a crash can tear only the last, and the
+ * first only in {@link #overwrite}. Frames are read and written in steps, and never held whole.
+ * Owned by the consensus loop.
  */
 final class FrameFile {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -78,6 +78,7 @@ final class FrameFile {
   /** The length of what {@link #read} found after the last sound frame. */
   private long tailBytes;
 
+  private long lastFrameAt;
   private int firstChecksum;
   private boolean whole;
   private @Nullable AtomicFile output;
@@ -106,6 +107,7 @@ final class FrameFile {
     bytes.readInto(crc, size);
     long at = 0;
     for (int length; (length = bodyLength(bytes, at)) > 0; at += HEADER_BYTES + length) {
+      lastFrameAt = at;
       bodies.accept(bytes.range(at + HEADER_BYTES, at + HEADER_BYTES + length));
     }
     if (at > 0) {
@@ -124,6 +126,11 @@ final class FrameFile {
   /** The first frame's, which tells this file from the one that it has replaced. */
   int firstChecksum() {
     return firstChecksum;
+  }
+
+  /** Where the last sound frame that {@link #read} found begins. */
+  long lastFrameAt() {
+    return lastFrameAt;
   }
 
   /** Whether {@link #read} found the file, and nothing in it but sound frames. */
@@ -196,6 +203,25 @@ final class FrameFile {
     use(begun.draft, begun.crc, begun.size + HEADER_BYTES + body.length());
     firstChecksum = begun.firstChecksum;
     return true;
+  }
+
+  /**
+   * Durably writes this frame over the file's only one, which needs no room, but may tear it. False
+   * unless the file has just that length, and takes it.
+   */
+  boolean overwrite(StoredBody body) {
+    close();
+    try {
+      if (disk.size(path) != (long) HEADER_BYTES + body.length()) {
+        return false;
+      }
+      use(AtomicFile.reopen(disk, path, 0), new CRC32C(), 0);
+      append(body);
+      return true;
+    } catch (DamagedFileException | DiskFullException _) {
+      close();
+      return false;
+    }
   }
 
   private void use(AtomicFile file, CRC32C written, long bytes) {

@@ -64,7 +64,23 @@ final class RaftLogFile {
       @JsonProperty("votedFor") @Nullable NodeId votedFor,
       @JsonProperty("known") Group known,
       @JsonProperty("blank") boolean blank,
-      @JsonProperty("doubted") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean doubted) {}
+      @JsonProperty("doubted") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean doubted) {
+    Standing founded(List<NodeId> newFounders) {
+      return new Standing(newFounders, term, votedFor, known, blank, doubted);
+    }
+
+    Standing voting(int newTerm, @Nullable NodeId candidate) {
+      return new Standing(founders, newTerm, candidate, known, blank, doubted);
+    }
+
+    Standing knowing(Group newKnown, boolean isBlank) {
+      return new Standing(founders, term, votedFor, newKnown, isBlank, doubted);
+    }
+
+    Standing doubting(boolean isDoubted) {
+      return new Standing(founders, term, votedFor, known, blank, isDoubted);
+    }
+  }
 
   /** One atomic change: the log is cut off before {@code fromIndex}, and the entries follow. */
   record Frame(
@@ -238,8 +254,8 @@ final class RaftLogFile {
 
   /**
    * That of the log that was read, which ends at this index. A bad tail counts as torn only if
-   * {@code reach} ends just where that begins. After a crash between replacing the two files, only
-   * the index counts.
+   * {@code reach} ends just where that begins, or one sound frame before, which a crash kept it
+   * from following. After a crash between replacing the two files, only the index counts.
    */
   Loss loss(long lastIndex) {
     long[] reached;
@@ -247,6 +263,9 @@ final class RaftLogFile {
       reached = readReached();
     } catch (DamagedFileException _) {
       reached = new long[2];
+    }
+    if (damage == null && reach.wasWhole() && reached[1] > 0 && reached[1] == log.lastFrameAt()) {
+      return Loss.NONE;
     }
     int order = Arrays.compare(new long[] {lastIndex, log.soundBytes()}, reached);
     boolean badTail = log.size() > log.soundBytes();
@@ -311,32 +330,38 @@ final class RaftLogFile {
     log.append(StoredBody.of(change));
   }
 
-  /** Durably records where the synced log ends. */
+  /** Durably adds where the synced log ends. */
   void reach(long index) {
-    var body =
-        StoredBody.ofBytes(
-            ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(index)
-                .putInt(log.firstChecksum())
-                .putInt((int) log.size())
-                .array());
     if (reaching) {
-      reach.append(body);
+      reach.append(endAt(index));
     } else {
-      reach.replace(body);
+      reach.replace(endAt(index));
       reaching = true;
     }
   }
 
-  /** The same, but without room the file goes, since it would vouch for an earlier end. */
-  void reachIfRoom(long index) {
+  /**
+   * The same in one record, since a member with fellows goes on when its disk is full. If even that
+   * fails the file goes, since it would vouch for an earlier end.
+   */
+  void reachInPlace(long index) {
+    StoredBody end = endAt(index);
     try {
-      reach(index);
+      if (!reaching || !reach.overwrite(end)) {
+        reach.replace(end);
+      }
+      reaching = true;
     } catch (DiskFullException _) {
-      reach.close();
-      reaching = false;
-      delete(REACH);
+      reaching = reach.overwrite(end);
+      if (!reaching) {
+        delete(REACH);
+      }
     }
+  }
+
+  private StoredBody endAt(long index) {
+    var fields = ByteBuffer.allocate(2 * Long.BYTES).putLong(index).putInt(log.firstChecksum());
+    return StoredBody.ofBytes(fields.putInt((int) log.size()).array());
   }
 
   /** The size of the changes since the log was last replaced. */

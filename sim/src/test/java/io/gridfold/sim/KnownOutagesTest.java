@@ -176,10 +176,11 @@ final class KnownOutagesTest {
 
   /** Only the harmed log and the emptied one had the last write. */
   @ParameterizedTest
-  @ValueSource(strings = {"middle", "end", "end of a first run", "cut off"})
+  @ValueSource(strings = {"middle", "end", "end of a first run", "cut off", "middle, untrusted"})
   void norDoesADamagedLogVouchForTheHistoryBesideAnEmptyOne(String harm) {
+    boolean trusts = !harm.endsWith("untrusted");
     for (Member node : scene.nodes()) {
-      node.assure(new Assurances(List.of(), true, false));
+      node.assure(new Assurances(List.of(), trusts, false));
       node.host().crash();
       if (harm.endsWith("first run") && node.equals(other)) {
         node.host().disk().wipe();
@@ -194,7 +195,7 @@ final class KnownOutagesTest {
     scene.write(other, scene.newReadings(5));
     scene.write(other, scene.newReadings(5));
     long size = other.host().disk().sizeBytes("ledger/log");
-    trustDisksAndLoseTheThird();
+    loseTheThirdInAPowerCut(trusts);
     third.host().disk().wipe();
     scene.world.network().heal();
     other
@@ -202,8 +203,9 @@ final class KnownOutagesTest {
         .start(env -> {
           try (Disk.Editor log = env.disk().edit("ledger/log")) {
             switch (harm) {
-              case "middle" -> log.write(nextRecord + 12, List.of(new byte[] {1, 2, 3, 4}));
-              case "end", "end of a first run" ->
+              case "middle", "middle, untrusted" ->
+                  log.write(nextRecord + 12, List.of(new byte[] {1, 2, 3, 4}));
+              case "end", "end of a first run", "end, untrusted" ->
                   log.write(size - 4, List.of(new byte[] {1, 2, 3, 4}));
               default -> log.truncate(nextRecord);
             }
@@ -215,10 +217,16 @@ final class KnownOutagesTest {
     scene.rig.cluster().release(third);
     for (int start = 0; start < 2; start++) {
       scene.world.runFor(30 * SECONDS);
+      assertFalse(leader.serves(), "it serves without the last write");
       assertTrue(other.waitsWith("a majority, have lost their logs"));
-      assertFalse(leader.serves());
       other.host().reboot();
     }
+  }
+
+  @Test
+  @ExpectedToFail("it serves without the last write")
+  void norDoesOneWhoseLastRecordIsDamagedThoughDisksAreNotTrusted() {
+    norDoesADamagedLogVouchForTheHistoryBesideAnEmptyOne("end, untrusted");
   }
 
   @Test
@@ -241,9 +249,13 @@ final class KnownOutagesTest {
   }
 
   private void trustDisksAndLoseTheThird() {
+    loseTheThirdInAPowerCut(true);
+  }
+
+  private void loseTheThirdInAPowerCut(boolean trustsDisks) {
     scene.rig.cluster().holdDown(third);
     for (Member node : scene.nodes()) {
-      node.assure(new Assurances(List.of(), true, false));
+      node.assure(new Assurances(List.of(), trustsDisks, false));
       node.host().losePower();
     }
   }

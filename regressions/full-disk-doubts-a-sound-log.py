@@ -1,7 +1,7 @@
 """With trust-disks, two of three must come back from a power cut by themselves, also if one's disk had been full.
 
 Another program fills b's disk under writes. All three are killed and lose their vouchers, as in a reboot. The other program's
-file is deleted, and a stays away. No file of a node is touched. The disk fills when ledger/reach is about to need
+file is deleted, and a stays away. No file of a node is touched. The disk fills when ledger/reach, if it grows, is about to need
 another block. In the control the disk is not filled.
 """
 import contextlib
