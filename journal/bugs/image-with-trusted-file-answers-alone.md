@@ -10,6 +10,6 @@
 
 **Cost.** A file that is made before a reboot no longer counts after it. The manual had forbidden that.
 
-**What is left.** A copy that drops the files' times, as `cp -r` does, may look just like a copy and then a `touch`.
+A copy that drops the files' times needed [another fix](trusted-image-without-times-answers-alone.md).
 
 **Tests.** `VoucherFileTest.anOperatorsWordCountsOnlyAtTheStartThatItWasMadeFor`.

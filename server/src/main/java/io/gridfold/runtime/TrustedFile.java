@@ -27,25 +27,32 @@ final class TrustedFile {
 
   /**
    * Deletes the file if it is older than the boot, the last run on this path, or the log's arrival
-   * in the folder, or if its time has yet to come.
+   * in the folder, or if its time has yet to come. A lone node would answer on its word alone, so
+   * it also does if the folder has moved and nothing shows when: a copy that keeps the times leaves
+   * the log born after its last write.
    */
-  static void dropIfOld(Path dataFolder, Instant lastRun) throws IOException {
+  static void dropIfOld(Path dataFolder, Instant lastRun, String boot, boolean lone)
+      throws IOException {
     Path file = dataFolder.resolve("ledger/trusted");
     Path log = dataFolder.resolve("ledger/log");
     if (!Files.exists(file) || !Files.exists(log)) {
       return;
     }
     Instant now = Instant.now();
-    Instant arrival =
-        Files.readAttributes(log, BasicFileAttributes.class).creationTime().toInstant();
+    Instant booted = now.minus(uptime());
+    var times = Files.readAttributes(log, BasicFileAttributes.class);
+    Instant arrival = times.creationTime().toInstant();
+    Instant written = times.lastModifiedTime().toInstant();
     Instant made = Files.getLastModifiedTime(file).toInstant();
     if (made.isAfter(now.plus(SKEW))
-        || Stream.of(now.minus(LIFE), now.minus(uptime()), lastRun, arrival)
-            .anyMatch(made::isBefore)) {
+        || Stream.of(now.minus(LIFE), booted, lastRun, arrival).anyMatch(made::isBefore)
+        || (lone
+            && !arrival.isAfter(written)
+            && VoucherPlace.hasMoved(dataFolder, boot, written.isAfter(booted)))) {
       Files.delete(file);
       LOG.warn(
-          "ledger/trusted is deleted, since it was not made for this start: it is from {}, and so from before the last run,"
-              + " a reboot or a copy of this folder, over an hour old, or ahead of the clock. Create it again if this start asks for it.",
+          "ledger/trusted is deleted, since it was not made for this start: it is from {}, and so may be from before the last run,"
+              + " a reboot, or a copy or move of this folder, over an hour old, or ahead of the clock. Create it again if this start asks for it.",
           made);
     }
   }

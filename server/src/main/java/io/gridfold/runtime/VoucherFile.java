@@ -105,11 +105,10 @@ public final class VoucherFile implements Voucher, Closeable {
       voucher = Voucher.onHeap();
       place = VoucherPlace.nowhere();
     }
+    String boot = Files.readString(BOOT_ID).strip();
     TrustedFile.dropIfOld(
-        dataFolder, voucher instanceof VoucherFile kept ? kept.lastRun : Instant.MIN);
-    return VoucherPlace.differs(dataFolder, Files.readString(BOOT_ID).strip(), place)
-        ? new Moved(voucher)
-        : voucher;
+        dataFolder, voucher instanceof VoucherFile kept ? kept.lastRun : Instant.MIN, boot, lone);
+    return VoucherPlace.differs(dataFolder, boot, place) ? new Moved(voucher) : voucher;
   }
 
   /** Does to a data folder's voucher what a reboot does. */

@@ -9,17 +9,23 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A file in the data folder that says where the folder's first start since the boot kept its
- * voucher. It tells a tmpfs that has ended, as a container's does, from a reboot.
+ * voucher. It tells a tmpfs that has ended, as a container's does, from a reboot, and a folder that
+ * has stayed where it ran from an image.
  */
 final class VoucherPlace {
   private static final Logger LOG = LoggerFactory.getLogger(VoucherPlace.class);
   private static final String NAME = "voucher-place";
+
+  /** The file is given this time, which a copy that drops the files' times does not keep. */
+  private static final FileTime STAMP = FileTime.from(Instant.parse("2025-01-01T00:00:00Z"));
 
   private VoucherPlace() {}
 
@@ -43,17 +49,39 @@ final class VoucherPlace {
   /** Whether the folder names another place for this boot and path. If none, it now names this. */
   static boolean differs(Path dataFolder, String boot, String place) {
     Path file = dataFolder.resolve(NAME);
-    String start = boot + " " + dataFolder.toAbsolutePath().normalize() + "\n";
+    String start = boot + lineEnd(dataFolder);
+    boolean differs = false;
     try {
-      String found = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+      String found = read(file);
       if (found.startsWith(start)) {
-        return !found.equals(start + place);
+        differs = !found.equals(start + place);
+      } else {
+        Files.writeString(file, start + place, CREATE, TRUNCATE_EXISTING, SYNC);
       }
-      Files.writeString(file, start + place, CREATE, TRUNCATE_EXISTING, SYNC);
+      Files.setLastModifiedTime(file, STAMP);
     } catch (IOException e) {
       LOG.warn(
           "Could not use {}, so a lost voucher will pass for a reboot: {}", file, e.toString());
     }
-    return false;
+    return differs;
+  }
+
+  /** Whether the folder has lost its times, or last ran on another path or another machine. */
+  static boolean hasMoved(Path dataFolder, String boot, boolean wasWrittenSinceBoot)
+      throws IOException {
+    Path file = dataFolder.resolve(NAME);
+    String found = read(file);
+    return !found.isEmpty()
+        && (!Files.getLastModifiedTime(file).equals(STAMP)
+            || !found.contains(lineEnd(dataFolder))
+            || (wasWrittenSinceBoot && !found.startsWith(boot)));
+  }
+
+  private static String lineEnd(Path dataFolder) {
+    return " " + dataFolder.toAbsolutePath().normalize() + "\n";
+  }
+
+  private static String read(Path file) throws IOException {
+    return Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
   }
 }

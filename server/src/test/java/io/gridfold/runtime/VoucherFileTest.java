@@ -21,6 +21,8 @@ import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A voucher reaches the next process on the same folder, and nobody else. */
 class VoucherFileTest {
@@ -80,6 +82,34 @@ class VoucherFileTest {
     Files.setLastModifiedTime(word, FileTime.from(made.toInstant().plusSeconds(86_400)));
     start(image);
     assertFalse(Files.exists(word), "a clock was wrong, so its age is not known");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stayed", "copied", "lost its times", "other path", "other machine"})
+  void aLoneNodeAsksAgainIfNothingShowsWhenItsFolderMoved(String fate, @TempDir Path other)
+      throws IOException {
+    Files.createDirectory(data.resolve("ledger"));
+    Files.createFile(data.resolve("ledger/log"));
+    start(data);
+    Path folder = fate.equals("copied") || fate.equals("other path") ? other : data;
+    Path place = folder.resolve("voucher-place");
+    Files.move(data.resolve("voucher-place"), place);
+    Files.move(data.resolve("ledger"), folder.resolve("ledger"));
+    FileTime stamp = Files.getLastModifiedTime(place);
+    switch (fate) {
+      case "copied" -> Files.setLastModifiedTime(folder.resolve("ledger/log"), stamp);
+      case "lost its times" -> Files.write(place, Files.readAllBytes(place));
+      case "other machine" ->
+          Files.setLastModifiedTime(Files.writeString(place, "x" + Files.readString(place)), stamp);
+      default -> {}
+    }
+    Path word = Files.createFile(folder.resolve("ledger/trusted"));
+    start(folder);
+    assertEquals(fate.equals("stayed") || fate.equals("copied"), Files.exists(word));
+
+    Files.write(word, new byte[1]);
+    start(folder);
+    assertTrue(Files.exists(word), "the word is given again");
   }
 
   private void start(Path folder) throws IOException {
