@@ -74,7 +74,12 @@ public interface Changes {
   CompletableFuture<Long> restore(String dataset, RestoreStep step, long retentionMillis);
 
   /** Sets how long a dataset keeps readings, 0 for ever, and gives the cut that did it. */
-  CompletableFuture<Long> setRetention(String dataset, long retentionMillis);
+  default CompletableFuture<Long> setRetention(String dataset, long retentionMillis) {
+    return setRetention(dataset, retentionMillis, "");
+  }
+
+  /** The same, with the text of what it was {@linkplain Dropped#counted counted} to drop. */
+  CompletableFuture<Long> setRetention(String dataset, long retentionMillis, String counted);
 
   /** Deletes a dataset, and gives the cut that did it. */
   CompletableFuture<Long> delete(String dataset);

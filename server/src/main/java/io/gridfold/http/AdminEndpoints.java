@@ -3,6 +3,7 @@ package io.gridfold.http;
 import static io.gridfold.input.text.BadInputException.quote;
 
 import io.gridfold.api.Changes;
+import io.gridfold.api.Dropped;
 import io.gridfold.api.LostReadings;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
@@ -16,6 +17,8 @@ import io.gridfold.http.text.Json;
 import io.gridfold.http.text.Parameters;
 import io.gridfold.http.text.QueryTimes;
 import io.gridfold.input.text.TagsJson;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Measurements;
 import io.gridfold.reading.Periods;
 import io.gridfold.reading.Tags;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -37,6 +41,10 @@ record AdminEndpoints(Service service) {
   private static final int TAGS_BYTES = 16 << 10;
   private static final int NAME_CHARS = 600;
   private static final int ORIGIN_CHARS = 3_000;
+
+  /** Under a feed, the command must come within the two seconds for which writes are paused. */
+  private static final long COUNT_MILLIS = 700;
+
   private static final Duration LONGEST_DRILL = Duration.ofHours(1);
 
   void create(Exchange exchange, Parameters parameters) {
@@ -64,16 +72,36 @@ record AdminEndpoints(Service service) {
             (bytes, length) -> {
               String retention = retention(bytes, length);
               long millis = retention == null ? 0 : QueryTimes.duration("retention", retention);
-              replyCut(
-                  exchange,
-                  "set the retention of dataset "
-                      + dataset
-                      + " to "
-                      + (millis == 0 ? "forever" : millis + "ms"),
-                  changes(exchange).setRetention(dataset, millis),
-                  "-X PUT $URL/v1/datasets/%s/retention -H 'Content-Type: application/json' -d '{\"retention\": \"%s\"}'"
-                      .formatted(dataset, retention));
+              Changes changes = changes(exchange);
+              exchange.await(
+                  countBefore(dataset, millis),
+                  counted ->
+                      replyCut(
+                          exchange,
+                          "set the retention of dataset "
+                              + dataset
+                              + " to "
+                              + (millis == 0 ? "forever" : millis + "ms"),
+                          changes.setRetention(dataset, millis, counted),
+                          "-X PUT $URL/v1/datasets/%s/retention -H 'Content-Type: application/json' -d '{\"retention\": \"%s\"}'"
+                              .formatted(dataset, retention)));
             }));
+  }
+
+  /** No failure holds the command up, since it may be what frees a full disk. */
+  private CompletableFuture<String> countBefore(String dataset, long retentionMillis) {
+    var counted = CompletableFuture.completedFuture("");
+    return retentionMillis == 0
+        ? counted
+        : counted
+            .thenCompose(_ -> {
+              long untilMillis = Math.max(1, service.now().toEpochMilli() - retentionMillis);
+              return service
+                  .aggregate(dataset, List.of(Buckets.of(Box.ALL.during(0, untilMillis))))
+                  .thenApply(all -> Dropped.counted(untilMillis, all.totals().getFirst().count(0)));
+            })
+            .orTimeout(COUNT_MILLIS, TimeUnit.MILLISECONDS)
+            .exceptionally(_ -> "");
   }
 
   void declare(Exchange exchange, Parameters parameters) {

@@ -76,7 +76,7 @@ public sealed interface LeaderMessage extends Message {
    * @param name of the dataset or the node, or the id of the loss
    * @param tags for a declaration, the text of the tags or the measurements; for a creation, that
    *     of the measurements, or nothing; for a restore, its step; for an erasure or its lifting,
-   *     its name
+   *     its name; for a retention, what it was counted to drop, or nothing
    * @param places for a creation, where some of the first rows lie
    * @param rule an erasure's
    */

@@ -364,7 +364,8 @@ public final class MemoryService implements Service {
   }
 
   @Override
-  public CompletableFuture<Long> setRetention(String dataset, long retentionMillis) {
+  public CompletableFuture<Long> setRetention(
+      String dataset, long retentionMillis, String counted) {
     return answer(() -> {
       find(dataset);
       retention.put(dataset, retentionMillis);

@@ -78,6 +78,10 @@ public final class ClusterState {
     return series.deleted() ? null : byId.get(series.source().id());
   }
 
+  Service.@Nullable DatasetInfo withId(int id) {
+    return byId.get(id);
+  }
+
   Service.@Nullable DatasetInfo named(String name) {
     return byId.get(catalog.ids().get(name));
   }

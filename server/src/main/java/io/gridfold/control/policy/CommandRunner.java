@@ -119,6 +119,7 @@ public final class CommandRunner implements Policy {
                 .command(
                     Objects.requireNonNull(dataset),
                     command.retentionMillis(),
+                    command.tags(),
                     Objects.requireNonNull(clocks));
         case DECLARE -> declare(draft, command, clocks, placer);
         case DECLARE_MEASUREMENTS -> declareMeasurements(draft, command, placer);
@@ -177,11 +178,9 @@ public final class CommandRunner implements Policy {
     return true;
   }
 
-  /** A tile that is younger than the command may have taken such writes over from another. */
   private boolean mayReachLaterWrites(AdminCommand command) {
     return tilesOf(command)
-        .anyMatch(tile ->
-            Math.max(tile.bornAt(), context.cuts().lastTouch(tile.id())) > command.seenCut());
+        .anyMatch(tile -> HorizonMoves.lastWriteOf(context, tile) > command.seenCut());
   }
 
   private Stream<Tile> tilesOf(AdminCommand command) {

@@ -1,5 +1,6 @@
 package io.gridfold.control.policy;
 
+import io.gridfold.api.Dropped;
 import io.gridfold.control.health.Clocks;
 import io.gridfold.control.health.LastHeartbeats;
 import io.gridfold.control.placement.Draft;
@@ -10,6 +11,7 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.map.Change;
 import io.gridfold.ledger.map.ClusterMap;
 import io.gridfold.ledger.map.Dataset;
+import io.gridfold.ledger.map.RestoreNote;
 import io.gridfold.ledger.map.Shape;
 import io.gridfold.ledger.map.Tile;
 import io.gridfold.reading.Box;
@@ -33,8 +35,10 @@ public record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft dra
   /**
    * Runs an operator's command, which trusts the clocks, or else the first time that they are set
    * to. A longer retention is not taken for that trust, and drops nothing.
+   *
+   * @param counted as {@link Dropped#counted} gives it, or empty
    */
-  void command(Dataset dataset, long retentionMillis, Clocks clocks) {
+  void command(Dataset dataset, long retentionMillis, String counted, Clocks clocks) {
     boolean awaits = retentionMillis > 0 && ClusterClock.isUnset(clocks.agreedMillis());
     Dataset noted = dataset.awaitingClocks(awaits);
     if (0 < dataset.retentionMillis()
@@ -45,6 +49,27 @@ public record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft dra
     } else {
       set(noted, retentionMillis, clocks);
     }
+    long fromMillis = dataset.horizonMillis();
+    long untilMillis = draft.datasets.getLast().horizonMillis();
+    if (untilMillis > fromMillis) {
+      long lastCut =
+          draft
+              .map
+              .tiling(dataset.id())
+              .during(fromMillis, untilMillis)
+              .mapToLong(shape ->
+                  lastWriteOf(context, Objects.requireNonNull(draft.map.tile(shape.tile()))))
+              .max()
+              .orElse(0);
+      String rows = counted.isEmpty() ? Dropped.counted(untilMillis, -1) : counted;
+      String text = Dropped.note(dataset.id(), lastCut, fromMillis, rows);
+      draft.origins.add(new RestoreNote(dataset.id(), text, "dropped" + draft.cut));
+    }
+  }
+
+  /** A young tile may have taken writes over from another. */
+  static long lastWriteOf(Context context, Tile tile) {
+    return Math.max(tile.bornAt(), context.cuts().lastTouch(tile.id()));
   }
 
   /** Sets a retention, and puts the horizon where it belongs at once. */

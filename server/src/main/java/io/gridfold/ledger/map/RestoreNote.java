@@ -7,7 +7,8 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.gridfold.api.RestoreStep;
 
 /**
- * What a restore has left with the cluster. Only the commands know what the text means.
+ * What a restore or a retention has left with the cluster. Only the commands know what the text
+ * means.
  *
  * @param run names a run that tells how far it has come. Its next note replaces this one, which
  *     also goes with its dataset. Release 0.5.1 also stored notes with none, which nothing reads
