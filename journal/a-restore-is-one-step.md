@@ -67,4 +67,4 @@ A series that has the same erasure is spared, since its newer objects hold the c
 | Fail on every erasure after the mark's cut | `--backup 1` has left out those that the newest backup knew, so it could never be resumed |
 | **Note the last known erasure in the mark, and fail on later ones that the dataset lacks** | Chosen. The word changes only with a new erasure, and 0.6.0 ignores it |
 
-What is left: a merge into a dataset that it did not create loads the matches of a correction in times that were still closed, as a merge after that correction would.
+Both were patched three times, and [one rule](a-reading-counts-from-its-first-run.md) has since replaced their cases.

@@ -6,8 +6,8 @@
 
 **Cause.** The finishing run left out what the dataset's lifted erasures had taken, and asked only the cluster for those. A restore carries the mark and the corrections to a new cluster, but no lifted erasure.
 
-**Fix.** It also takes the repository's lifted erasures of each dataset that a backup saw with one of these marks.
+**Fix.** A carried mark names the dataset that it came from, and the run also takes the repository's lifted erasures of that. The first fix searched the manifests for the mark, and so [mistook another attempt for it](../a-reading-counts-from-its-first-run.md).
 
-**Cost.** If the repository has a lifted erasure, a finishing run reads each manifest from its own on. A broken restore of the same backup elsewhere can have the same mark, and then leaves those readings out too, and says so. Backups in files were not tried.
+**Cost.** None. It [does not reach](carried-file-undoes-a-correction.md) a file or a second repository.
 
 **Test.** The script of this name, which showed the bug before the fix.

@@ -1,11 +1,13 @@
-# The same erasure under a second id drops a correction (open)
+# The same erasure under a second id dropped a correction
 
-**Found by** an independent test of [the fix for finished restores](finished-restore-undoes-a-correction.md), which caused it.
+**Found by** an independent test of [the fix for finished restores](finished-restore-undoes-a-correction.md), which caused it. No release had it.
 
-**How it showed.** An erasure had one id in a restore's source and another in the unfinished dataset. The finishing merge exited with 0 without the source's corrections, and said that it had not loaded some readings. 0.6.0 loads them.
+**How it showed.** An erasure had one id in a restore's source and another in the unfinished dataset. The finishing merge exited with 0 without the source's corrections. So it did, also in 0.6.0, if the source lifted an erasure that the first run had declared.
 
-**Cause.** `Corrections` knows an erasure of the source by its id and rule, so it takes the other for a later one.
+**Cause.** `Corrections` knew an erasure of the source by its id and rule, so it took the other for a later one. Nothing looked at liftings in the source.
 
-**Not fixed.** The rule alone would do here, but would undo a second correction of the same hour. The repository still has the readings.
+**Fix.** [One rule](../a-reading-counts-from-its-first-run.md) orders both sides' erasures by the runs between them. A merge fails while the dataset would refuse the source's corrections.
 
-**Test.** `known-issues/second-id-drops-a-correction.py`.
+**Cost.** See there.
+
+**Test.** `regressions/second-id-drops-a-correction.py`, and `CorrectedRestoreIT`.

@@ -93,6 +93,11 @@ final class FileReadings implements SavedReadings {
     return allErasuresOf(dataset).filter(one -> one.liftedCut() == 0).toList();
   }
 
+  @Override
+  public List<Erasure> erasuresOf(String dataset, String source) {
+    return allErasuresOf(dataset).toList();
+  }
+
   private Stream<Erasure> allErasuresOf(String dataset) {
     return Objects.requireNonNull(checked).erasures().entrySet().stream()
         .filter(own -> choice.takes(own.getKey()) && choice.nameOf(own.getKey()).equals(dataset))
@@ -143,16 +148,18 @@ final class FileReadings implements SavedReadings {
             file + " was replaced after it had been checked. No reading was restored");
       }
       Service.Catalog catalog = choice.of(reader.catalog());
+      var ids = new HashMap<String, String>();
       forEachChosen(
           reader,
           (dataset, rows) ->
               packer.add(
                   dataset,
                   Objects.requireNonNull(catalog.tags(dataset)),
-                  corrections.others(dataset, "", () -> allErasuresOf(dataset), rows)));
+                  corrections.others(
+                      dataset, ids.computeIfAbsent(dataset, this::contentOf), rows)));
     }
     packer.flush();
-    marks.onWhole(_ -> Periods.ALL);
+    marks.onAllWhole();
   }
 
   private void forEachChosen(BackupReader reader, BiConsumer<String, Rows> sink)

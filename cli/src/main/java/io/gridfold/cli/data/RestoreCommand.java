@@ -175,7 +175,7 @@ public final class RestoreCommand implements Callable<Integer> {
     plan.requireSomeKept();
     var reach = new RestoreReach(saved, plan, choice);
     if (client != null) {
-      RestoredErasures.requireNoneMissed(client, reach, listing);
+      new Corrections(client, reach, listing).requireFollowed();
     }
     return plan.datasets().stream().filter(one -> !reach.awaited(one, listing).isEmpty()).toList();
   }
@@ -194,11 +194,11 @@ public final class RestoreCommand implements Callable<Integer> {
         var missing = plan.toCreate(checked.retentions().keySet());
         RestoredErasures.requireRoom(client, saved, missing.keySet());
         var reach = new RestoreReach(saved, plan, choice);
-        RestoredErasures.requireNoneMissed(client, reach, checked);
         var corrections = new Corrections(client, reach, checked);
+        corrections.requireFollowed();
         persist(() -> client.request("POST", plan.notice, null));
-        var marks = new RestoreMarks(client, saved, plan, choice);
-        marks.beginMerges(checked, corrections);
+        var marks = new RestoreMarks(client, reach, corrections);
+        marks.beginMerges(checked);
         missing.forEach(marks::beginNew);
         Listing made = list(client);
         made.requireSame(plan.datasets(), checked);
@@ -209,7 +209,7 @@ public final class RestoreCommand implements Callable<Integer> {
             plan.datasets().stream()
                 .filter(one -> marks.creates(one, made))
                 .collect(Collectors.toSet());
-        var erasures = new RestoredErasures(client, saved, made, created);
+        var erasures = new RestoredErasures(client, saved, corrections, made, created);
         plan.datasets().forEach(erasures::declare);
         var packer = new Packer(uploader, made::id);
         marks.adopt(made);

@@ -19,11 +19,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Has a cluster refuse queries of the times that a restore has yet to load. A mark names its source
@@ -40,7 +40,17 @@ final class RestoreMarks {
   /** Follows the end in the source of the mark that created its dataset. */
   private static final String CREATED = "-new";
 
-  /** Follows that, with the cut of the last erasure that it knew, if that is past its backup's. */
+  /** Follows that, with the cut of the last lifting in the run's datasets, if there was one. */
+  private static final String LIFTED = "-t";
+
+  private static final Pattern LAST_LIFTING = Pattern.compile(LIFTED + "([0-9]{1,18})");
+
+  /** Names the saved dataset from which a backup has carried a mark. The lifting is that one's. */
+  private static final String CARRIED = "-c";
+
+  private static final Pattern HOME = Pattern.compile(CARRIED + "([0-9a-f]+)");
+
+  /** Comes last, with the cut of the last erasure that it knew, if that is past its backup's. */
   private static final String ERASED = "-e";
 
   private static final Pattern LAST_ERASURE = Pattern.compile(ERASED + "([0-9]{1,18}),");
@@ -56,21 +66,27 @@ final class RestoreMarks {
   private final RestorePlan plan;
   private final RestoreChoice choice;
   private final RestoreReach reach;
+  private final Corrections corrections;
   private final LoadedTimes loaded;
   private final Map<Mark, Periods> missing = new LinkedHashMap<>();
+
+  /** Whether each mark keeps a millisecond, until no further run will be needed. */
+  private boolean keepsMarks;
+
   private Map<String, Long> horizons = Map.of();
 
-  RestoreMarks(Gridfold client, SavedReadings saved, RestorePlan plan, RestoreChoice choice) {
+  RestoreMarks(Gridfold client, RestoreReach reach, Corrections corrections) {
     this.client = client;
-    this.saved = saved;
-    this.plan = plan;
-    this.choice = choice;
-    reach = new RestoreReach(saved, plan, choice);
+    this.reach = reach;
+    this.corrections = corrections;
+    saved = reach.saved();
+    plan = reach.plan();
+    choice = reach.choice();
     loaded = new LoadedTimes(client, saved);
   }
 
   /** Marks the datasets that exist, but not for the readings that they are proven to have had. */
-  void beginMerges(Listing listing, Corrections corrections) throws IOException {
+  void beginMerges(Listing listing) throws IOException {
     List<String> datasets =
         plan.datasets().stream()
             .filter(one ->
@@ -80,18 +96,17 @@ final class RestoreMarks {
     if (datasets.isEmpty()) {
       return;
     }
-    Map<String, Periods> added = added(datasets, corrections);
+    Map<String, Periods> added = added(datasets);
     for (String dataset : datasets) {
       Periods times = plan.times(dataset, added.getOrDefault(dataset, Periods.ALL));
       boolean creates = creates(dataset, listing);
       if (creates || !times.isEmpty()) {
-        begin(dataset, times, creates, "&id=" + listing.id(dataset));
+        begin(dataset, listing.marks(dataset), times, creates, "&id=" + listing.id(dataset));
       }
     }
   }
 
-  private Map<String, Periods> added(List<String> datasets, Corrections corrections)
-      throws IOException {
+  private Map<String, Periods> added(List<String> datasets) throws IOException {
     Service.Catalog catalog;
     try {
       catalog = corrections.hiddenIn(RestoreCommand.catalogOf(client));
@@ -111,22 +126,43 @@ final class RestoreMarks {
     return added;
   }
 
-  private String sourceWords(String dataset) {
-    List<Awaited> sources =
-        new TreeMap<>(saved.sourcesOf(dataset))
-            .entrySet().stream()
-                .filter(one -> saved.chooses(one.getKey()))
-                .limit(MOST_SOURCES)
-                .map(one -> new Awaited(one.getKey(), one.getValue()))
-                .toList();
+  private String source(String dataset, boolean creates) {
+    List<Awaited> sources = reach.chosenSources(dataset);
     long last =
         sources.stream()
-            .flatMap(one -> saved.erasuresAfter(one).stream())
+            .flatMap(one -> reach.erasuresAfter(dataset, one))
             .mapToLong(Erasure::cut)
             .max()
             .orElse(0);
-    return (last == 0 ? "" : ERASED + last)
+    long lifting = corrections.lastLifting;
+    return choice.startWord()
+        + choice.times().toMillis()
+        + (creates ? CREATED : "")
+        + (lifting == 0 ? "" : LIFTED + lifting)
+        + (last == 0 ? "" : ERASED + last)
         + sources.stream().map(one -> "," + one.word()).collect(Collectors.joining());
+  }
+
+  /** A saved dataset's mark, for one that has these. */
+  private String carried(String dataset, String source, Unrestored marks) {
+    return marks.bySource().containsKey(source) || isCarried(source)
+        ? source
+        : source.replaceFirst("(?=(" + ERASED + "[0-9]+)?,)", CARRIED + saved.homeOf(dataset));
+  }
+
+  static boolean isCarried(String source) {
+    return !homeOf(source).isEmpty();
+  }
+
+  /** Empty unless a backup has carried the mark. */
+  static String homeOf(String source) {
+    Matcher word = HOME.matcher(Awaited.firstWordOf(source));
+    return word.find() ? word.group(1) : "";
+  }
+
+  static long lastLiftingOf(String source) {
+    Matcher word = LAST_LIFTING.matcher(Awaited.firstWordOf(source));
+    return word.find() ? Long.parseLong(word.group(1)) : 0;
   }
 
   static long lastErasureOf(String source) {
@@ -149,6 +185,7 @@ final class RestoreMarks {
     Periods times = plan.times(dataset, Periods.ALL);
     begin(
         dataset,
+        Unrestored.NONE,
         times.isEmpty() ? LEAST : times,
         true,
         (retention.isForever() ? "" : "&retention=" + retention.millis() + "ms")
@@ -157,19 +194,15 @@ final class RestoreMarks {
                 : "&quantity=" + URLEncoder.encode(quantity, StandardCharsets.UTF_8)));
   }
 
-  private void begin(String dataset, Periods added, boolean creates, String parameters) {
-    String own =
-        choice.startWord()
-            + choice.times().toMillis()
-            + (creates ? CREATED : "")
-            + sourceWords(dataset);
-    var all = new LinkedHashMap<>(Map.of(own, added));
+  private void begin(
+      String dataset, Unrestored marks, Periods added, boolean creates, String parameters) {
+    var all = new LinkedHashMap<>(Map.of(source(dataset, creates), added));
     plan.unrestored
         .getOrDefault(dataset, Unrestored.NONE)
         .bySource()
         .forEach((source, times) ->
             all.merge(
-                creates ? source : source.replace(CREATED, ""),
+                carried(dataset, creates ? source : source.replace(CREATED, ""), marks),
                 times.within(choice.periods()),
                 Periods::plus));
     all.values().removeIf(Periods::isEmpty);
@@ -189,6 +222,7 @@ final class RestoreMarks {
   /** Takes over the marks that it may end, its own among them, once all is declared. */
   void adopt(Listing listing) {
     plan.datasets().forEach(dataset -> missing.putAll(ownMarks(listing, dataset)));
+    keepsMarks = corrections.needsMarks();
     horizons = listing.horizons();
     onWhole(dataset -> plan.times(dataset, Periods.ALL).isEmpty() ? LEAST : Periods.NONE);
   }
@@ -207,25 +241,39 @@ final class RestoreMarks {
     missing.replaceAll((mark, before) -> {
       long horizonMillis = horizons.getOrDefault(mark.dataset, 0L);
       Periods whole = times.apply(mark.dataset).within(reach.timesFor(mark.source, horizonMillis));
-      if (!before.within(whole).isEmpty()) {
+      Periods ended = keepsMarks ? whole.minus(startOf(before)) : whole;
+      if (!before.within(ended).isEmpty()) {
         if (noted.add(mark.dataset)) {
           var tooOld = Periods.of(0, horizonMillis);
           loaded.note(mark.dataset, mark.datasetId, whole.within(choice.periods()).minus(tooOld));
         }
         RestoreCommand.persist(() ->
             client.request(
-                "DELETE", path(mark.dataset, mark.source, whole) + "&id=" + mark.datasetId, null));
+                "DELETE", path(mark.dataset, mark.source, ended) + "&id=" + mark.datasetId, null));
       }
-      return before.minus(whole);
+      return before.minus(ended);
     });
+  }
+
+  private static Periods startOf(Periods times) {
+    long fromMillis = times.isEmpty() ? 0 : times.list().getFirst().fromMillis();
+    return Periods.of(fromMillis, fromMillis + 1);
+  }
+
+  /** Call it once the cluster has acknowledged every chosen reading. */
+  void onAllWhole() {
+    keepsMarks = false;
+    onWhole(_ -> Periods.ALL);
   }
 
   /** Those times are whole unless the cluster or the backup awaits another restore for some. */
   void sayLoadedFrom(long fromMillis, Listing listing) {
     Periods times = Periods.of(fromMillis, choice.times().toMillis());
     String line =
-        plan.datasets().stream()
-                .allMatch(one -> reach.awaited(one, listing).within(times).isEmpty())
+        Stream.concat(
+                    plan.datasets().stream().map(one -> reach.awaited(one, listing)),
+                    missing.values().stream())
+                .allMatch(closed -> closed.within(times).isEmpty())
             ? "The data are whole from %s on."
             : "This backup is loaded from %s on, but some of those times await another restore.";
     Progress.say(line.formatted(Instant.ofEpochMilli(fromMillis)));

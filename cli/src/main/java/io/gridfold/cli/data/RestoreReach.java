@@ -8,6 +8,8 @@ import io.gridfold.reading.Unrestored;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Tells which {@linkplain RestoreMarks marks} a restore ends if it can read all that it wants. */
 record RestoreReach(SavedReadings saved, RestorePlan plan, RestoreChoice choice) {
@@ -16,6 +18,21 @@ record RestoreReach(SavedReadings saved, RestorePlan plan, RestoreChoice choice)
     Map<String, Long> cuts = saved.sourcesOf(dataset);
     return Awaited.by(source).stream()
         .allMatch(one -> cuts.getOrDefault(one.id(), -1L) >= one.cut());
+  }
+
+  /** What this run's mark names. */
+  List<Awaited> chosenSources(String dataset) {
+    return new TreeMap<>(saved.sourcesOf(dataset))
+        .entrySet().stream()
+            .filter(one -> saved.chooses(one.getKey()))
+            .limit(RestoreMarks.MOST_SOURCES)
+            .map(one -> new Awaited(one.getKey(), one.getValue()))
+            .toList();
+  }
+
+  /** Those of a series or file, lifted or not, that came after its cut. */
+  Stream<Erasure> erasuresAfter(String dataset, Awaited source) {
+    return saved.erasuresOf(dataset, source.id()).stream().filter(one -> one.cut() > source.cut());
   }
 
   /** Those of a dataset's marks. */
@@ -30,13 +47,11 @@ record RestoreReach(SavedReadings saved, RestorePlan plan, RestoreChoice choice)
    * may have loaded their matches.
    */
   List<Erasure> missedErasures(String dataset, Listing cluster) {
-    Unrestored inherited = plan.unrestored.getOrDefault(dataset, Unrestored.NONE);
     Box chosen = Box.ALL.during(choice.times().fromMillis(), choice.times().toMillis());
     return ownMarks(dataset, cluster).bySource().keySet().stream()
-        .filter(source -> inherited.of(source).isEmpty())
         .flatMap(source ->
             Awaited.by(source).stream()
-                .flatMap(one -> saved.erasuresAfter(one).stream())
+                .flatMap(one -> erasuresAfter(dataset, one))
                 .filter(one -> one.cut() > RestoreMarks.lastErasureOf(source)))
         .filter(one -> one.rule().overlaps(chosen))
         .distinct()

@@ -9,10 +9,8 @@ import io.gridfold.reading.ErasureRule;
 import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,7 +25,11 @@ import tools.jackson.databind.JsonNode;
  * @param created those of them that it, or a run that it finishes, has created
  */
 record RestoredErasures(
-    Gridfold client, SavedReadings saved, Listing listing, Set<String> created) {
+    Gridfold client,
+    SavedReadings saved,
+    Corrections corrections,
+    Listing listing,
+    Set<String> created) {
   private static final int MOST_NAME_CHARS = 40;
   private static final int MOST_NAMES = 3;
   private static final int MOST_TRIES = 100;
@@ -60,29 +62,6 @@ record RestoredErasures(
     }
   }
 
-  /**
-   * Fails before a run adds to an unfinished restore that may have loaded readings which were
-   * erased since, unless the dataset has or gets that erasure.
-   */
-  static void requireNoneMissed(Gridfold client, RestoreReach reach, Listing listing) {
-    var erasures = new RestoredErasures(client, reach.saved(), listing, Set.of());
-    for (String dataset : reach.plan().datasets()) {
-      boolean getsThem = RestoreMarks.haveCreated(reach.ownMarks(dataset, listing));
-      List<Erasure> missed =
-          reach.missedErasures(dataset, listing).stream()
-              .filter(one -> !getsThem || one.liftedCut() > 0)
-              .toList();
-      Set<String> lacking = erasures.lacking(dataset, missed).keySet();
-      if (!lacking.isEmpty()) {
-        throw new IllegalStateException(
-            ("%1$s may have got readings that were erased after its restore began, by %2$s. Nothing"
-                    + " more was restored. Erase them in %1$s too, with the same id and options,"
-                    + " lift what was lifted, and run the restore again")
-                .formatted(dataset, String.join(", ", lacking)));
-      }
-    }
-  }
-
   /** A dataset that was deleted and restored has each rule again. */
   private static Stream<Erasure> distinct(List<Erasure> erasures) {
     var rules = new HashSet<ErasureRule>();
@@ -100,34 +79,32 @@ record RestoredErasures(
   /** Comes before any of the dataset's readings. */
   void declare(String dataset) {
     List<Erasure> all = saved.erasuresOf(dataset);
-    Map<String, Erasure> lacking = lacking(dataset, all);
     if (created.contains(dataset)) {
-      Set<Erasure> beyond = beyondLimit(all);
-      lacking.values().removeAll(beyond);
-      lacking.forEach((id, erasure) -> add(dataset, id, erasure));
-      if (!beyond.isEmpty()) {
-        Progress.say(
-            "%s has no room for these erasures of its later namesakes: %s. Their readings are left out."
-                .formatted(dataset, names(List.copyOf(beyond))));
-      }
-    } else if (!lacking.isEmpty()) {
+      addAll(dataset, corrections.notFollowed(dataset, all));
+      return;
+    }
+    // It is only a hint, so it does without the rules, which not every cluster can give.
+    Set<String> ids = all.isEmpty() ? Set.of() : idsIn(dataset);
+    List<Erasure> lacking = distinct(all).filter(one -> !ids.contains(one.name())).toList();
+    if (!lacking.isEmpty()) {
       Progress.say(
           ("%s lacks %s of the backup, such as %s. Their readings are left out, but only a dataset"
                   + " that a restore creates gets them, and so refuses those readings later.")
               .formatted(
-                  dataset,
-                  Progress.count(lacking.size(), "erasure"),
-                  lacking.keySet().iterator().next()));
+                  dataset, Progress.count(lacking.size(), "erasure"), lacking.getFirst().name()));
     }
   }
 
   /** Some readings of the erasures that came up during the restore were loaded before then. */
   void declareLate(String dataset) {
     List<Erasure> late = saved.lateErasuresOf(dataset);
-    if (!late.isEmpty() && created.contains(dataset)) {
-      declare(dataset);
+    if (late.isEmpty()) {
+      return;
     }
-    if (!lacking(dataset, late).isEmpty()) {
+    if (created.contains(dataset)) {
+      addAll(dataset, corrections.notFollowedAfter(dataset, saved.erasuresOf(dataset)));
+    }
+    if (!corrections.notFollowedAfter(dataset, late).isEmpty()) {
       throw new IllegalStateException(
           ("the repository was rewritten during the restore, so %s has only a part of the readings"
                   + " that were erased by %s. All others are loaded. Erase them there too")
@@ -140,24 +117,28 @@ record RestoredErasures(
         + (erasures.size() > MOST_NAMES ? " and others" : "");
   }
 
-  /** By the ids that they get. Series of one name may each have had an erasure with the same. */
-  private Map<String, Erasure> lacking(String dataset, List<Erasure> erasures) {
-    var names = new HashSet<String>();
-    var byId = new LinkedHashMap<String, Erasure>();
-    for (Erasure one : distinct(erasures).toList()) {
-      String name = one.name();
-      byId.put(
-          names.add(name)
-              ? name
-              : name.substring(0, Math.min(name.length(), MOST_NAME_CHARS)) + "." + one.cut(),
-          one);
+  private Set<String> idsIn(String dataset) {
+    return RestoreCommand.persist(() -> client.erasures(dataset)).stream()
+        .map(ErasureState::id)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** An id may be taken, by the dataset or by the erasure of another series with its name. */
+  private void addAll(String dataset, List<Erasure> lacking) {
+    Set<Erasure> beyond = beyondLimit(saved.erasuresOf(dataset));
+    Set<String> ids = lacking.isEmpty() ? new HashSet<>() : idsIn(dataset);
+    for (Erasure one : distinct(lacking).filter(one -> !beyond.contains(one)).toList()) {
+      String id = one.name();
+      for (long number = one.cut(); !ids.add(id); number++) {
+        id = one.name().substring(0, Math.min(one.name().length(), MOST_NAME_CHARS)) + "." + number;
+      }
+      add(dataset, id, one);
     }
-    if (!byId.isEmpty()) {
-      RestoreCommand.persist(() -> client.erasures(dataset)).stream()
-          .map(ErasureState::id)
-          .forEach(byId::remove);
+    if (!beyond.isEmpty()) {
+      Progress.say(
+          "%s has no room for these erasures of its later namesakes: %s. Their readings are left out."
+              .formatted(dataset, names(List.copyOf(beyond))));
     }
-    return byId;
   }
 
   private void add(String dataset, String id, Erasure erasure) {

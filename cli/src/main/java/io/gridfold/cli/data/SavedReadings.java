@@ -4,7 +4,6 @@ import io.gridfold.api.Erasure;
 import io.gridfold.api.Service;
 import io.gridfold.cli.repository.Awaited;
 import io.gridfold.reading.Periods;
-import io.gridfold.reading.Unrestored;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -36,15 +35,18 @@ interface SavedReadings {
     return Periods.NONE;
   }
 
-  /** The lifted erasures of the saved datasets that had one of these marks. */
-  default List<Erasure> liftedAmid(Unrestored marks) throws IOException {
+  /** Names the saved dataset whose marks a dataset gets, for {@link #erasuresAt}. */
+  default String homeOf(String dataset) {
+    return "0";
+  }
+
+  /** The erasures of such a dataset, lifted or not, if it is one of this repository's. */
+  default List<Erasure> erasuresAt(String home) {
     return List.of();
   }
 
-  /** The erasures of a source, lifted or not, that came after its cut. */
-  default List<Erasure> erasuresAfter(Awaited source) {
-    return List.of();
-  }
+  /** The erasures, lifted or not, of one of a dataset's {@link #sourcesOf}. */
+  List<Erasure> erasuresOf(String dataset, String source);
 
   /**
    * The times that a merge adds to a dataset. It only mends those whose readings the dataset is

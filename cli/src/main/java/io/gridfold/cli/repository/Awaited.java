@@ -16,6 +16,10 @@ public record Awaited(String id, long cut) {
     return Stream.of(source.split(",", -1)).skip(1).map(Awaited::parse).toList();
   }
 
+  public static String firstWordOf(String source) {
+    return source.split(",", 2)[0];
+  }
+
   public static List<Awaited> by(Unrestored marks) {
     return marks.bySource().keySet().stream()
         .flatMap(source -> by(source).stream())

@@ -111,6 +111,11 @@ public final class SavedDataset {
         newest.quantity());
   }
 
+  /** The dataset that {@link #info} is of. */
+  public Sighting source() {
+    return newest.source();
+  }
+
   public List<Item> items() {
     return items;
   }

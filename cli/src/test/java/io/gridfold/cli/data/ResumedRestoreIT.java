@@ -208,6 +208,22 @@ class ResumedRestoreIT {
   }
 
   @Test
+  void soDoesOneInADatasetThatWasWholeBeforeTheOthers() throws Exception {
+    cluster.write(0, "speed", Samples.HEADER + ROWS);
+    cluster.write(0, "wind", Samples.HEADER + ROWS);
+    backUp(false);
+    run("delete", "speed", "--yes").succeeded();
+    run("delete", "wind", "--yes").succeeded();
+    Path away = Files.move(repository.resolve("readings/wind"), dir.resolve("away"));
+    assertEquals(1, run("restore", repository).status());
+    Files.move(away, repository.resolve("readings/wind"));
+    correct("speed", true);
+    run("restore", repository, "--merge").succeeded();
+    assertEquals(33, sum("speed"));
+    assertEquals(6, sum("wind"));
+  }
+
+  @Test
   void aMergeThatUndoesAnErasureDoesSoAfterABreakToo() throws Exception {
     cluster.write(0, "speed", Samples.HEADER + ROWS);
     Path saved = backUp(true);
