@@ -74,8 +74,8 @@ Until the name has matched, nothing is committed, from the first record on. A re
 
 ## What cannot be told apart
 
-Take a topic whose messages each carry one signal, `{"sensor", "time", "lat", "lon", "soc"}` or the same with `"speed"`, and an ingest of `soc`. The cars stop reporting their charge, and only messages with `speed` follow. They must be committed, with no dead letter.
+Take a topic whose messages are `{"sensor", "time", "lat", "lon", "soc"}`, and an ingest of `soc`. An update makes the cars send messages with `"speed"` in its place too, car by car. Those must be committed, with no dead letter, also while no car reports its charge.
 
-Now take a producer that renames `soc` to `speed`, or to anything else. Its topic has the same bytes. Whatever keeps or holds the second does that to the first, for as long as the lull lasts. The count of lulls did catch the renaming, at exactly that price, and never for one value of a list or under `zero`.
+Now take an update that renames `soc`, car by car. Its topic has the same bytes, but for the new key's spelling. Whatever keeps or holds the second does that to the first. The count of lulls, or a memory of the keys that are new since the last value, catches only a renaming by all producers at once. The count did so at the price of every feed's first night, and never for one value of a list or under `zero`.
 
 So a value that is renamed in JSON or line protocol, or moved deeper while the other keys stay, shows only in the counts. Kafka still has those records, and a new group with the new name reads them. `KafkaKnownIssuesIT.aValueThatIsRenamedInJsonIsStoredOrKept` shows it. A schema rules it out.
