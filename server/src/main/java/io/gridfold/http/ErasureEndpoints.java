@@ -1,11 +1,8 @@
 package io.gridfold.http;
 
-import static io.gridfold.input.text.BadInputException.quote;
-
 import io.gridfold.api.Erasure;
 import io.gridfold.api.Service;
 import io.gridfold.http.exchange.AdminCutHeader;
-import io.gridfold.http.exchange.Body;
 import io.gridfold.http.exchange.Exchange;
 import io.gridfold.http.text.HttpError;
 import io.gridfold.http.text.Json;
@@ -33,14 +30,12 @@ record ErasureEndpoints(Service service, AdminEndpoints admin) {
     String id = id(parameters);
     long nowMillis = service.now().toEpochMilli();
     exchange.readBody(
-        new Body(
-            exchange,
-            BODY_BYTES,
-            (bytes, length) ->
-                exchange.compute(
-                    length,
-                    () -> ErasureBody.parse(bytes, length, nowMillis),
-                    rule -> put(exchange, dataset, id, rule))));
+        BODY_BYTES,
+        (bytes, length) ->
+            exchange.compute(
+                length,
+                () -> ErasureBody.parse(bytes, length, nowMillis),
+                rule -> put(exchange, dataset, id, rule)));
   }
 
   /**
@@ -132,12 +127,7 @@ record ErasureEndpoints(Service service, AdminEndpoints admin) {
   }
 
   private static String id(Parameters parameters) {
-    String id = parameters.require("id");
-    if (!Service.DATASET_NAME.matcher(id).matches()) {
-      throw HttpError.badRequest(
-          "an erasure's id must match " + Service.DATASET_NAME + ", but got " + quote(id));
-    }
-    return id;
+    return Parameters.requireName("an erasure's id", parameters.require("id"));
   }
 
   private static byte[] print(List<Erasure> all) {

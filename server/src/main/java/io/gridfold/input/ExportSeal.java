@@ -81,7 +81,7 @@ public final class ExportSeal {
         return Rows.NONE;
       }
       waiting.clear();
-      last = slice(rows, SEALING_ROWS, SEALING_ROWS + 1);
+      last = rows.slice(SEALING_ROWS, SEALING_ROWS + 1);
       addRising(ordered, rows, 0, OPENING_ROWS, 0);
       addRising(ordered, rows, OPENING_ROWS, SEALING_ROWS, hash(last, 0));
       addAllButClosing(ordered, rows, SEALING_ROWS + 1);
@@ -91,7 +91,7 @@ public final class ExportSeal {
     private void addAllButClosing(RowsBuilder ordered, Rows rows, int from) {
       int until = Math.max(from, rows.size() - heldRows);
       ordered.add(rows, from, until);
-      closing = slice(rows, until, rows.size());
+      closing = rows.slice(until, rows.size());
     }
 
     /** The rows that end the export. */
@@ -108,12 +108,6 @@ public final class ExportSeal {
       addRising(ordered, closing, forTags, closing.size(), sum);
       ordered.add(last, 0, last.size());
       return ordered.build();
-    }
-
-    private static Rows slice(Rows rows, int from, int until) {
-      var part = new RowsBuilder(until - from);
-      part.add(rows, from, until);
-      return part.build();
     }
 
     private static void addRising(RowsBuilder into, Rows rows, int from, int until, long seed) {

@@ -5,7 +5,6 @@ import io.gridfold.input.export.CsvExport;
 import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.text.BadInputException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /** Names the files that are sent by mistake, from their first bytes. */
 final class OtherFormats {
@@ -33,37 +32,22 @@ final class OtherFormats {
     new Mark(0, Backup.MAGIC, "a Gridfold backup; load it with `gridfold restore`")
   };
 
-  /** Its sensors may spell any mark. */
-  private static final Mark EXPORT = new Mark(0, CsvExport.HEADER, "an export");
+  /** No mark reaches further. */
+  private static final int HEAD_BYTES = 272;
 
-  private static final class Mark {
-    private final int offset;
-    private final byte[] bytes;
-    private final String name;
-
-    Mark(int offset, String bytes, String name) {
-      this.offset = offset;
-      this.bytes = bytes.getBytes(StandardCharsets.ISO_8859_1);
-      this.name = name;
-    }
-
-    boolean isIn(byte[] head) {
-      int end = offset + bytes.length;
-      return end <= head.length
-          && head[offset] == bytes[0]
-          && Arrays.equals(head, offset, end, bytes, 0, bytes.length);
-    }
-  }
+  private record Mark(int offset, String bytes, String name) {}
 
   private OtherFormats() {}
 
   /** Throws {@link BadInputException} if an input that starts so is not text in its format. */
   static void refuse(InputFormat format, byte[] head) {
-    if (EXPORT.isIn(head)) {
+    var start = new String(head, 0, Math.min(head.length, HEAD_BYTES), StandardCharsets.ISO_8859_1);
+    // An export's sensors may spell any mark.
+    if (start.startsWith(CsvExport.HEADER)) {
       return;
     }
     for (Mark mark : MARKS) {
-      if (mark.isIn(head)) {
+      if (start.startsWith(mark.bytes, mark.offset)) {
         throw new BadInputException("this is " + mark.name);
       }
     }

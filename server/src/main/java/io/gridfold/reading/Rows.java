@@ -61,6 +61,13 @@ public record Rows(
     return joined.build();
   }
 
+  /** A copy of a range of them. */
+  public Rows slice(int from, int until) {
+    var part = new RowsBuilder(until - from);
+    part.add(this, from, until);
+    return part.build();
+  }
+
   /** The numbers of all the rows, in order. */
   public int[] numbers() {
     int[] all = new int[size];

@@ -1,5 +1,6 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.input.text.BulkStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * An input that may be a slow feed with no end. A thread of its own waits for the bytes, so that
  * the one that parses them can send its rows each second, and can be stopped.
  */
-final class Pipe extends InputStream {
+final class Pipe extends BulkStream {
   /** Comes in place of the end, so that no parser takes a part of a line for a whole row. */
   static final class Stopped extends IOException {}
 
@@ -110,12 +111,6 @@ final class Pipe extends InputStream {
   /** Whether the bytes so far have no last line end. */
   boolean isInLine() {
     return inLine;
-  }
-
-  @Override
-  public int read() throws IOException {
-    byte[] one = new byte[1];
-    return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
   }
 
   @Override

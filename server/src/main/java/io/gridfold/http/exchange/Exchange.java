@@ -144,6 +144,10 @@ final class Exchange {
     kept.collect(collector);
   }
 
+  public void readBody(int limitBytes, Body.Receiver next) {
+    kept.collect(new Body(this, limitBytes, next));
+  }
+
   /** Passes on each piece of the body that comes unasked. */
   void overhear(@Nullable Consumer<HttpContent> collector) {
     body = collector;

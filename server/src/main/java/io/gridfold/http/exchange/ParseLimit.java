@@ -2,7 +2,7 @@ package io.gridfold.http.exchange;
 
 import io.gridfold.http.client.MemoryBudget;
 import io.gridfold.http.text.HttpError;
-import java.io.FilterInputStream;
+import io.gridfold.input.text.BulkStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * estimate. The estimate chose the thread and the memory, and rests on the client's word for a gzip
  * body's size, and on rows of the usual kind. The thread that parses uses it.
  */
-public final class ParseLimit extends FilterInputStream {
+public final class ParseLimit extends BulkStream {
   /** The parsing must begin again, as work of this size. */
   public static final class Outgrown extends RuntimeException {
     public final long workBytes;
@@ -39,6 +39,7 @@ public final class ParseLimit extends FilterInputStream {
   /** The clock is a system call. So much text takes some milliseconds at worst. */
   private static final int CHECK_BYTES = 16 << 10;
 
+  private final InputStream in;
   private final MemoryBudget.Lease lease;
   private final long textBytes;
   private final long workBytes;
@@ -60,18 +61,12 @@ public final class ParseLimit extends FilterInputStream {
       long textBytes,
       long workBytes,
       LongSupplier nanos) {
-    super(text);
+    in = text;
     this.lease = lease;
     this.textBytes = textBytes;
     this.workBytes = workBytes;
     this.nanos = nanos;
     startNanos = nanos.getAsLong();
-  }
-
-  @Override
-  public int read() throws IOException {
-    byte[] one = new byte[1];
-    return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.gridfold.http.query;
 
 import io.gridfold.http.text.Json;
+import io.gridfold.http.text.Parameters;
 import io.netty.util.AsciiString;
+import java.util.Locale;
 
 /** The forms of the reply to an aggregate or a grid. */
 public enum AggregateFormat {
@@ -18,12 +20,8 @@ public enum AggregateFormat {
     this.type = type;
   }
 
-  static AggregateFormat named(String word) {
-    return switch (word) {
-      case "prometheus" -> PROMETHEUS;
-      case "csv" -> CSV;
-      case "geojson" -> GEOJSON;
-      default -> JSON;
-    };
+  /** What {@code format=} says, of these words. The first is the default. */
+  static AggregateFormat of(Parameters parameters, String... words) {
+    return valueOf(parameters.oneOf("format", words).toUpperCase(Locale.ROOT));
   }
 }

@@ -73,8 +73,7 @@ public final class AggregateQuery {
 
   private static AggregateQuery parse(
       Exchange exchange, Service service, Parameters parameters, long nowMillis) {
-    var format =
-        AggregateFormat.named(parameters.oneOf("format", "json", "csv", "geojson", "prometheus"));
+    var format = AggregateFormat.of(parameters, "json", "csv", "geojson", "prometheus");
     if (format == AggregateFormat.PROMETHEUS
         && (SlidingWindow.parse(parameters) != null
             || !exchange.request.method().equals(HttpMethod.GET))) {
@@ -130,11 +129,8 @@ public final class AggregateQuery {
           Service.Answer answer = answered.answer();
           exchange.permit.searched(answer);
           HomesHeader.reply(exchange, service, dataset, scope);
-          if (format == AggregateFormat.CSV || format == AggregateFormat.PROMETHEUS) {
-            exchange.replyHeaders.set("Gridfold-Cut", answer.cut());
-          }
           exchange.lease.grow(laterBytes);
-          AnswerBody.reply(exchange, format.type, textBytes(), () -> print(answered));
+          AnswerBody.reply(exchange, format, answer.cut(), textBytes(), () -> print(answered));
         });
   }
 
@@ -189,25 +185,17 @@ public final class AggregateQuery {
           parts(),
           answer -> steps.whole.complete(new Answered(answer, place -> figuresOf(answer, place))));
     } else {
-      steps.beginDear(scope, edges, around -> tallyIfFew(steps, around));
+      steps.beginDear(
+          scope,
+          edges,
+          around ->
+              steps.ifFew(
+                  Figures.count(inWindows(around)) * scope.layers() <= extras.mostReadings(),
+                  parts(),
+                  this::requireFew,
+                  () -> tally(steps)));
     }
     return steps.whole;
-  }
-
-  /**
-   * Counting the selected readings may cost half as much as tallying them, so it is seldom done.
-   */
-  private void tallyIfFew(QuerySteps<Answered> steps, Totals around) {
-    if (Figures.count(inWindows(around)) * scope.layers() <= extras.mostReadings()) {
-      tally(steps);
-    } else {
-      steps.ask(
-          parts(),
-          selected -> {
-            var _ = requireFew(selected);
-            tally(steps);
-          });
-    }
   }
 
   private void tally(QuerySteps<Answered> steps) {

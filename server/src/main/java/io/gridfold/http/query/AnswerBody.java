@@ -31,10 +31,16 @@ final class AnswerBody {
   }
 
   /** Prints and packs about so many bytes of text on a thread that suits them, and replies. */
-  static void reply(Exchange exchange, CharSequence type, long textBytes, Supplier<byte[]> print) {
+  static void reply(
+      Exchange exchange, AggregateFormat format, long cut, long textBytes, Supplier<byte[]> print) {
+    if (format == AggregateFormat.CSV || format == AggregateFormat.PROMETHEUS) {
+      exchange.replyHeaders.set("Gridfold-Cut", cut);
+    }
     String accepted = exchange.request.headers().get(HttpHeaderNames.ACCEPT_ENCODING, "");
     exchange.compute(
-        textBytes, () -> new AnswerBody(print.get(), accepted), body -> body.send(exchange, type));
+        textBytes,
+        () -> new AnswerBody(print.get(), accepted),
+        body -> body.send(exchange, format.type));
   }
 
   private void send(Exchange exchange, CharSequence type) {

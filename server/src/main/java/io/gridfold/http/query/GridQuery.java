@@ -1,7 +1,5 @@
 package io.gridfold.http.query;
 
-import static io.gridfold.input.text.BadInputException.quote;
-
 import io.gridfold.api.Service;
 import io.gridfold.http.exchange.Exchange;
 import io.gridfold.http.text.Area;
@@ -34,27 +32,15 @@ public record GridQuery(
             parameters.dataset(),
             Scope.parse(exchange, service, parameters),
             TimeRange.parse(parameters, nowMillis),
-            side(parameters, "cols"),
-            side(parameters, "rows"),
-            AggregateFormat.named(parameters.oneOf("format", "json", "geojson", "csv")));
+            (int) parameters.number("cols", 1, CELL_LIMIT, DEFAULT_SIDE),
+            (int) parameters.number("rows", 1, CELL_LIMIT, DEFAULT_SIDE),
+            AggregateFormat.of(parameters, "json", "geojson", "csv"));
     long cells = (long) query.columns * query.rows;
     if (cells > CELL_LIMIT) {
       throw HttpError.badRequest(
           "a grid may have " + CELL_LIMIT + " cells, but cols times rows is " + cells);
     }
     return query;
-  }
-
-  private static int side(Parameters parameters, String name) {
-    String text = parameters.get(name);
-    if (text == null) {
-      return DEFAULT_SIDE;
-    }
-    if (!text.matches("0*[1-9][0-9]{0,8}")) {
-      throw HttpError.badRequest(
-          name + " must be a whole number from 1 to " + CELL_LIMIT + ", but got " + quote(text));
-    }
-    return Integer.parseInt(text);
   }
 
   public void serve(Exchange exchange, Service service) {
@@ -77,11 +63,12 @@ public record GridQuery(
           long textBytes = filled * (isGeoJson() ? 320 : 110);
           exchange.lease.grow(2 * textBytes);
           boolean csv = format == AggregateFormat.CSV;
-          if (csv) {
-            exchange.replyHeaders.set("Gridfold-Cut", answer.cut());
-          }
           AnswerBody.reply(
-              exchange, format.type, textBytes, () -> csv ? printCsv(answer) : print(answer));
+              exchange,
+              format,
+              answer.cut(),
+              textBytes,
+              () -> csv ? printCsv(answer) : print(answer));
         });
   }
 

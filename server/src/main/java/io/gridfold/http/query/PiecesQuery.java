@@ -52,7 +52,8 @@ public record PiecesQuery(
 
   public static PiecesQuery parse(Exchange exchange, Service service, Parameters parameters) {
     String dataset = parameters.dataset();
-    List<Piece> pieces = pieces(level(parameters.require("level")), parameters.require("pieces"));
+    int level = (int) parameters.number("level", 0, Piece.TOP_LEVEL);
+    List<Piece> pieces = pieces(level, parameters.require("pieces"));
     Selection values = Scope.values(parameters);
     boolean packed = parameters.oneOf("format", "json", "packed").equals("packed");
     if (!(parameters.get("window") instanceof String window)) {
@@ -74,14 +75,6 @@ public record PiecesQuery(
       throw HttpError.badRequest("window reaches back before 1970; leave it out for all time");
     }
     return new PiecesQuery(dataset, pieces, values, new TimeRange(from, until), STEPS + 1, packed);
-  }
-
-  private static int level(String text) {
-    if (!text.matches("[0-9]{1,2}") || Integer.parseInt(text) > Piece.TOP_LEVEL) {
-      throw HttpError.badRequest(
-          "level must be a whole number from 0 to " + Piece.TOP_LEVEL + ", but got " + quote(text));
-    }
-    return Integer.parseInt(text);
   }
 
   private static List<Piece> pieces(int level, String text) {
@@ -155,7 +148,12 @@ public record PiecesQuery(
                         HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, bytes));
           } else {
             exchange.lease.grow(2 * cells * JSON_BYTES_A_CELL);
-            AnswerBody.reply(exchange, Json.TYPE, cells * JSON_BYTES_A_CELL, () -> print(answer));
+            AnswerBody.reply(
+                exchange,
+                AggregateFormat.JSON,
+                answer.cut(),
+                cells * JSON_BYTES_A_CELL,
+                () -> print(answer));
           }
         });
   }

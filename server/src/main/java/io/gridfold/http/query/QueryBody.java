@@ -3,7 +3,6 @@ package io.gridfold.http.query;
 import static io.gridfold.input.text.BadInputException.quote;
 
 import io.gridfold.http.client.MemoryBudget;
-import io.gridfold.http.exchange.Body;
 import io.gridfold.http.exchange.Exchange;
 import io.gridfold.http.exchange.GzipBody;
 import io.gridfold.http.exchange.ServerState;
@@ -37,21 +36,19 @@ final class QueryBody {
     }
     boolean gzip = GzipBody.isAnnounced(headers);
     exchange.readBody(
-        new Body(
-            exchange,
-            limitBytes,
-            (bytes, length) ->
-                exchange.compute(
-                    gzip ? GzipBody.expectedBytes(bytes, length) : 0,
-                    () ->
-                        gzip
-                            ? unzip(bytes, length, exchange.lease)
-                            : length == bytes.length ? bytes : Arrays.copyOf(bytes, length),
-                    text -> {
-                      exchange.lease.resize(
-                          bytes.length + (gzip || length < bytes.length ? text.length : 0L));
-                      exchange.compute(text.length, () -> parser.apply(text), next);
-                    })));
+        limitBytes,
+        (bytes, length) ->
+            exchange.compute(
+                gzip ? GzipBody.expectedBytes(bytes, length) : 0,
+                () ->
+                    gzip
+                        ? unzip(bytes, length, exchange.lease)
+                        : length == bytes.length ? bytes : Arrays.copyOf(bytes, length),
+                text -> {
+                  exchange.lease.resize(
+                      bytes.length + (gzip || length < bytes.length ? text.length : 0L));
+                  exchange.compute(text.length, () -> parser.apply(text), next);
+                }));
   }
 
   private static byte[] unzip(byte[] bytes, int length, MemoryBudget.Lease lease) {

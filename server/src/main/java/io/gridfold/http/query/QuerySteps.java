@@ -114,6 +114,18 @@ final class QuerySteps<T> {
         });
   }
 
+  /**
+   * Goes on to tally, once a count of the selected readings has passed a check. That count may cost
+   * half as much as tallying them, so it is left out if the boxes around them hold few enough.
+   */
+  void ifFew(boolean isSure, List<Buckets> parts, Consumer<Service.Answer> check, Runnable tally) {
+    if (isSure) {
+      tally.run();
+    } else {
+      ask(parts, check.andThen(_ -> tally.run()));
+    }
+  }
+
   private static List<Buckets> byHours(Buckets part) {
     Box whole = part.bounds();
     return new TimeRange(whole.fromMillis(), whole.untilMillis())

@@ -46,8 +46,8 @@ public final class SensorsQuery {
     String ordering = parameters.values().getOrDefault("order", word(Order.SENSOR));
     descending = ordering.startsWith("-");
     order = order(ordering.substring(descending ? 1 : 0));
-    limit = parameters.get("limit") instanceof String text ? limit(text) : null;
-    format = AggregateFormat.named(parameters.oneOf("format", "json", "csv"));
+    limit = parameters.get("limit") == null ? null : (int) parameters.number("limit", 1, MOST_ROWS);
+    format = AggregateFormat.of(parameters, "json", "csv");
   }
 
   private static String word(Order order) {
@@ -62,14 +62,6 @@ public final class SensorsQuery {
               .formatted(String.join(", ", words), quote(text)));
     }
     return Order.valueOf(text.toUpperCase(Locale.ROOT));
-  }
-
-  private static int limit(String text) {
-    if (!text.matches("0*[1-9][0-9]{0,5}") || Integer.parseInt(text) > MOST_ROWS) {
-      throw HttpError.badRequest(
-          "limit must be a whole number from 1 to " + MOST_ROWS + ", but got " + quote(text));
-    }
-    return Integer.parseInt(text);
   }
 
   public static void serve(Exchange exchange, Service service, Parameters parameters) {
@@ -97,18 +89,12 @@ public final class SensorsQuery {
     steps.beginDear(
         chosen,
         range.edges(),
-        around -> {
-          if (around.count(0) <= Breakdown.MOST_ROWS_WITH_LAST) {
-            tally(steps, parts);
-          } else {
-            steps.ask(
+        around ->
+            steps.ifFew(
+                around.count(0) <= Breakdown.MOST_ROWS_WITH_LAST,
                 parts,
-                selected -> {
-                  requireFew(Figures.addParts(selected).count(0));
-                  tally(steps, parts);
-                });
-          }
-        });
+                selected -> requireFew(Figures.addParts(selected).count(0)),
+                () -> tally(steps, parts)));
     exchange.await(steps.whole, reply -> reply.send(exchange, scope.tags(), format));
   }
 

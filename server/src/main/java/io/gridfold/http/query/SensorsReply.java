@@ -38,11 +38,8 @@ record SensorsReply(Service.Answer answer, TimeRange range, int matched, List<Ro
         rows.stream().mapToLong(row -> TEXT_BYTES_A_ROW + tagBytes + row.sensor().length()).sum();
     exchange.lease.grow((long) HEAP_BYTES_A_ROW * rows.size() + COPIES_OF_TEXT * textBytes);
     boolean csv = format == AggregateFormat.CSV;
-    if (csv) {
-      exchange.replyHeaders.set("Gridfold-Cut", answer.cut());
-    }
     AnswerBody.reply(
-        exchange, format.type, textBytes, () -> csv ? printCsv(tags) : printJson(tags));
+        exchange, format, answer.cut(), textBytes, () -> csv ? printCsv(tags) : printJson(tags));
   }
 
   private byte[] printCsv(Tags tags) {

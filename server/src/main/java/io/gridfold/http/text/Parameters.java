@@ -75,11 +75,15 @@ public record Parameters(String name, Map<String, String> values, List<String> s
   }
 
   public String dataset() {
-    if (!Service.DATASET_NAME.matcher(name).matches()) {
+    return requireName("a dataset's name", name);
+  }
+
+  public static String requireName(String what, String text) {
+    if (!Service.DATASET_NAME.matcher(text).matches()) {
       throw HttpError.badRequest(
-          "a dataset's name must match " + Service.DATASET_NAME + ", but got " + quote(name));
+          what + " must match " + Service.DATASET_NAME + ", but got " + quote(text));
     }
-    return name;
+    return text;
   }
 
   public @Nullable String get(String key) {
@@ -97,6 +101,26 @@ public record Parameters(String name, Map<String, String> values, List<String> s
       throw HttpError.badRequest("the parameter " + key + " is missing");
     }
     return value;
+  }
+
+  /** One that must be there, and be a whole number within these bounds. */
+  public long number(String key, long least, long most) {
+    String text = require(key);
+    long number = text.matches("0*[0-9]{1,18}") ? Long.parseLong(text) : -1;
+    if (number < least || number > most) {
+      throw HttpError.badRequest(
+          "%s must be a whole number%s, but got %s"
+              .formatted(
+                  key,
+                  most == Long.MAX_VALUE ? "" : " from " + least + " to " + most,
+                  quote(text)));
+    }
+    return number;
+  }
+
+  /** The same for one that may be left out. */
+  public long number(String key, long least, long most, long otherwise) {
+    return get(key) == null ? otherwise : number(key, least, most);
   }
 
   /** One of some words, of which the first is the default. */

@@ -52,23 +52,16 @@ record MeasurementCheck(Service service) {
       Parsed parsed,
       List<String> texts,
       Consumer<List<String>> store) {
-    if (texts.size() == parsed.shares().size()) {
+    int at = texts.size();
+    if (at == parsed.shares().size()) {
       store.accept(texts);
       return;
     }
-    ifShareTaken(
-        exchange,
-        write,
-        parsed,
-        texts.size(),
+    Consumer<String> next =
         text -> {
           texts.add(text);
           ifRestTaken(exchange, write, parsed, texts, store);
-        });
-  }
-
-  private void ifShareTaken(
-      Exchange exchange, WriteRequest write, Parsed parsed, int at, Consumer<String> store) {
+        };
     InputOptions own = write.options().all().get(at);
     Parsed.Share share = parsed.shares().get(at);
     List<String> names =
@@ -78,7 +71,7 @@ record MeasurementCheck(Service service) {
                 : Quantity.in(exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, "")));
     Measurements known = own.measurements;
     if (known == null && names.isEmpty()) {
-      store.accept("");
+      next.accept("");
       return;
     }
     if (known != null
@@ -94,7 +87,7 @@ record MeasurementCheck(Service service) {
         throw refusal(exchange, write, new BadInputException(meant.fault(own.dataset, name)));
       }
     }
-    Runnable goOn = () -> store.accept(meant.text());
+    Runnable goOn = () -> next.accept(meant.text());
     if (share.rows().size() > 0) {
       goOn.run();
     } else if (known == null) {

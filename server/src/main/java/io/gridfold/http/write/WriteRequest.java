@@ -16,7 +16,6 @@ import io.gridfold.input.row.Parsed;
 import io.gridfold.input.row.Quantity;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
-import java.util.Map;
 import tools.jackson.core.JsonGenerator;
 
 /** What a write's head says: where its rows go, how to read them, and how to answer. */
@@ -44,9 +43,7 @@ public record WriteRequest(InputFormat format, InputOptions options, Receipt rec
 
   static List<String> datasetsIn(String list) {
     List<String> names = Destination.namesIn(list);
-    for (String name : names) {
-      var _ = new Parameters(name, Map.of()).dataset();
-    }
+    names.forEach(name -> Parameters.requireName("a dataset's name", name));
     return names;
   }
 

@@ -1,5 +1,6 @@
 package io.gridfold.input.csv;
 
+import io.gridfold.input.text.BulkStream;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -7,7 +8,7 @@ import java.io.InputStream;
  * Turns columns that blanks set apart into CSV: each run of them between two cells becomes one tab.
  * Blanks in quotes stay, and so do those after a line's leading {@code #}. One thread uses it.
  */
-final class BlankRuns extends InputStream {
+final class BlankRuns extends BulkStream {
   private final InputStream in;
   private final boolean hasQuotes;
   private boolean quoted;
@@ -22,12 +23,6 @@ final class BlankRuns extends InputStream {
   BlankRuns(InputStream in, boolean hasQuotes) {
     this.in = in;
     this.hasQuotes = hasQuotes;
-  }
-
-  @Override
-  public int read() throws IOException {
-    byte[] one = new byte[1];
-    return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
   }
 
   @Override

@@ -5,7 +5,9 @@ import io.gridfold.input.row.ColumnNames;
 import io.gridfold.input.row.Field;
 import io.gridfold.input.row.FurtherDrafts;
 import io.gridfold.input.row.Hemispheres;
+import io.gridfold.input.row.InputKey;
 import io.gridfold.input.row.InputOptions;
+import io.gridfold.input.row.KeyChoice;
 import io.gridfold.input.text.PointText;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,9 +51,8 @@ public record CsvLayout(
   private static CsvLayout of(
       char separator, List<String> names, InputOptions options, boolean isFirst) {
     int[] columns = new int[Field.ALL.size()];
-    int[] ranks = new int[Field.ALL.size()];
+    var choice = new KeyChoice();
     int named = 0;
-    int repeated = 0;
     boolean padded = false;
     for (int column = 0; column < names.size(); column++) {
       String name = names.get(column);
@@ -59,33 +60,25 @@ public record CsvLayout(
           column == 0 ? options.names.matchFirst(name) : options.names.match(name);
       named = name.isBlank() ? named : column + 1;
       padded |= match.fields() != 0 && name.strip().length() < name.length();
-      for (int mask = match.fields(); mask != 0; mask &= mask - 1) {
-        Field field = Field.first(mask);
-        if (match.rank(field) == ranks[field.index()]) {
-          repeated |= field.bit();
-        } else if (match.rank(field) > ranks[field.index()]) {
-          repeated &= ~field.bit();
-          ranks[field.index()] = match.rank(field);
-          columns[field.index()] = column;
-        }
+      for (int won = choice.offer(InputKey.of(match)); won != 0; won &= won - 1) {
+        columns[Field.first(won).index()] = column;
       }
     }
     int[] fields = new int[names.size()];
-    int found = 0;
     int unused = 0;
     for (Field whole : Field.JOINED) {
-      unused |= ranks[whole.index()] > 0 ? whole.parts() : 0;
+      unused |= (choice.seen() & whole.bit()) != 0 ? whole.parts() : 0;
     }
+    int found = choice.seen() & ~unused;
     for (Field field : Field.ALL) {
-      if (ranks[field.index()] > 0 && (unused & field.bit()) == 0) {
+      if ((found & field.bit()) != 0) {
         fields[columns[field.index()]] |= field.bit();
-        found |= field.bit();
       } else {
         columns[field.index()] = -1;
       }
     }
     int missing = options.missingBeside(found);
-    repeated &= ~unused;
+    int repeated = choice.tied() & ~unused;
     BitSet noHemispheres = isFirst ? noHemispheres(names, fields, columns) : new BitSet();
     var further = new ArrayList<CsvLayout>(0);
     for (InputOptions own : options.further) {

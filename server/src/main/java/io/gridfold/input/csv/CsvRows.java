@@ -8,6 +8,7 @@ import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.RowDraft;
 import io.gridfold.input.text.BadInputException;
+import io.gridfold.input.text.Blanks;
 import io.gridfold.input.text.InputLimits;
 import java.util.List;
 
@@ -115,18 +116,14 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
       lastQuotedCell = cells;
       wideLines.addQuoted(cells, text, from, until);
     }
-    int first = RowDraft.skipBlanks(text, from, until);
+    int first = Blanks.skip(text, from, until);
     if (first < until) {
       filledCells = cells;
       hasBareCell |= !quoted;
     }
     boolean trim = layout.padded() && !quoted;
     setFields(
-        fields,
-        text,
-        trim ? first : from,
-        trim ? RowDraft.dropBlanks(text, first, until) : until,
-        quoted);
+        fields, text, trim ? first : from, trim ? Blanks.drop(text, first, until) : until, quoted);
     endCell(fields, text, from, until, quoted);
   }
 

@@ -136,18 +136,11 @@ public final class BackupReader {
     long cut = body.getLong();
     var datasets = new ArrayList<Service.DatasetInfo>();
     for (int left = body.getInt(); left > 0; left--) {
-      byte[] name = new byte[Byte.toUnsignedInt(body.get())];
-      body.get(name);
+      String name = text(body, Byte.toUnsignedInt(body.get()));
       long retentionMillis = body.getLong();
       long horizonMillis = body.getLong();
-      byte[] tags = new byte[tagged ? body.getChar() : 0];
-      body.get(tags);
-      datasets.add(
-          new Service.DatasetInfo(
-              new String(name, StandardCharsets.UTF_8),
-              retentionMillis,
-              horizonMillis,
-              Tags.parse(new String(tags, StandardCharsets.UTF_8))));
+      Tags tags = Tags.parse(text(body, tagged ? body.getChar() : 0));
+      datasets.add(new Service.DatasetInfo(name, retentionMillis, horizonMillis, tags));
     }
     return new Service.Catalog(cut, List.copyOf(datasets));
   }
@@ -203,7 +196,7 @@ public final class BackupReader {
   private static String text(ByteBuffer body, int length) {
     byte[] text = new byte[length];
     body.get(text);
-    return new String(text, StandardCharsets.US_ASCII);
+    return new String(text, StandardCharsets.UTF_8);
   }
 
   private Frame frame() throws IOException {

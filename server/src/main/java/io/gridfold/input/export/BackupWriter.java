@@ -2,7 +2,6 @@ package io.gridfold.input.export;
 
 import io.gridfold.api.Service;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.RowsCodec;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -124,12 +123,9 @@ public final class BackupWriter {
       return seal(frame(Backup.PAGE, 4 + encoded.length).putInt(place).put(encoded));
     }
     var out = new ByteArrayOutputStream();
-    for (int row = 0; row < rows.size(); ) {
-      var part = new RowsBuilder(Backup.MAX_PAGE_ROWS);
-      while (row < rows.size() && part.size() < Backup.MAX_PAGE_ROWS) {
-        part.add(rows, row++);
-      }
-      out.writeBytes(page(dataset, part.build()));
+    for (int from = 0; from < rows.size(); from += Backup.MAX_PAGE_ROWS) {
+      int until = Math.min(rows.size(), from + Backup.MAX_PAGE_ROWS);
+      out.writeBytes(page(dataset, rows.slice(from, until)));
     }
     return out.toByteArray();
   }

@@ -2,9 +2,9 @@ package io.gridfold.input.json;
 
 import io.gridfold.input.row.PlainText;
 import io.gridfold.input.text.BadInputException;
+import io.gridfold.input.text.BulkStream;
 import io.gridfold.input.text.InputLimits;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
@@ -19,7 +19,7 @@ import tools.jackson.core.json.JsonFactory;
  * just after an object when Jackson has read it, and {@link PlainJson} can take the next ones
  * without Jackson's noticing. One thread uses it.
  */
-final class JsonTokens extends InputStream {
+final class JsonTokens extends BulkStream {
   private static final JsonFactory JSON =
       JsonFactory.builder()
           .streamReadConstraints(
@@ -57,12 +57,6 @@ final class JsonTokens extends InputStream {
   /** Whether the parser holds no byte that it has not used. It never says so of UTF-16. */
   boolean isAtCursor(JsonParser parser) {
     return parser.currentLocation().getByteOffset() == givenBytes;
-  }
-
-  @Override
-  public int read() {
-    byte[] one = new byte[1];
-    return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.gridfold.input.row;
 
 import io.gridfold.input.text.BadInputException;
+import io.gridfold.input.text.Blanks;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -57,8 +58,8 @@ public final class Hemispheres {
     if (end - start > MOST_CHARS) {
       return 0;
     }
-    int from = RowDraft.skipBlanks(text, start, end);
-    int length = RowDraft.dropBlanks(text, from, end) - from;
+    int from = Blanks.skip(text, start, end);
+    int length = Blanks.drop(text, from, end) - from;
     int index = length == 0 ? -1 : "nsew".indexOf(text[from] | ' ');
     boolean named =
         index >= 0

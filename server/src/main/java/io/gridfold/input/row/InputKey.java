@@ -145,7 +145,8 @@ public record InputKey(
         match, nested, further.isEmpty() ? null : next -> along(further, next, Match.NONE, true));
   }
 
-  private static InputKey of(Match match) {
+  /** A key or a column with nothing inside. */
+  public static InputKey of(Match match) {
     return new InputKey(match, false, null);
   }
 

@@ -1,6 +1,6 @@
 package io.gridfold.input.row;
 
-/** Chooses the key that holds each field of one row, as the keys pass. One thread uses it. */
+/** Chooses the key or column that holds each field, as they pass. One thread uses it. */
 public final class KeyChoice {
   private final int[] ranks = new int[Field.ALL.size()];
   private int seen;
@@ -36,7 +36,7 @@ public final class KeyChoice {
   }
 
   /** The mask of the fields that two keys could hold equally well. */
-  int tied() {
+  public int tied() {
     return tied;
   }
 

@@ -48,13 +48,9 @@ final class NumberReader {
     long e7 = Decimals.scan(text, from, until, positionMark, Decimals.DEGREE_SCALE, false);
     if (e7 == Decimals.NOT_A_NUMBER) {
       e7 = Decimals.scan(text, from, until, other(positionMark), Decimals.DEGREE_SCALE, false);
-      if (e7 == Decimals.NOT_A_NUMBER) {
-        throw notANumber(field, text, from, until);
-      }
-      positionMark = other(positionMark);
+      positionMark = e7 == Decimals.NOT_A_NUMBER ? positionMark : other(positionMark);
     }
-    showMark(text, from, until);
-    return inRange(field, e7, text, from, until);
+    return checked(field, e7, text, from, until);
   }
 
   /** A position in whole degrees shows nothing. */
@@ -72,18 +68,18 @@ final class NumberReader {
    */
   int partOfPosition(Field field, char[] text, int from, int until) {
     long e7 = Decimals.scan(text, from, until, '.', Decimals.DEGREE_SCALE, false);
-    if (e7 == Decimals.NOT_A_NUMBER) {
-      throw notANumber(field, text, from, until);
-    }
-    showMark(text, from, until);
-    return inRange(field, e7, text, from, until);
+    return checked(field, e7, text, from, until);
   }
 
   boolean readsPoints() {
     return positionMark == '.';
   }
 
-  private int inRange(Field field, long e7, char[] text, int from, int until) {
+  private int checked(Field field, long e7, char[] text, int from, int until) {
+    if (e7 == Decimals.NOT_A_NUMBER) {
+      throw notANumber(field, text, from, until);
+    }
+    showMark(text, from, until);
     if (Math.abs(e7) > (field == Field.LAT ? MAX_LAT_E7 : MAX_LON_E7)) {
       latFitsAsLon |= field == Field.LAT && Math.abs(e7) <= MAX_LON_E7;
       throw new BadInputException(
@@ -106,10 +102,7 @@ final class NumberReader {
    * @param bare whether it is a number of JSON or line protocol, whose point is always decimal
    */
   long value(char[] text, int from, int until, boolean bare) {
-    long e6 = Decimals.scan(text, from, until, positionMark, Decimals.VALUE_SCALE, false);
-    if (e6 == Decimals.NOT_A_NUMBER) {
-      e6 = Decimals.scan(text, from, until, other(positionMark), Decimals.VALUE_SCALE, false);
-    }
+    long e6 = Decimals.scanEither(text, from, until, positionMark, Decimals.VALUE_SCALE, false);
     doubtfulMark = NO_MARK;
     if (e6 == Decimals.NOT_A_NUMBER) {
       e6 = grouped(text, from, until);

@@ -1,6 +1,7 @@
 package io.gridfold.input.row;
 
 import io.gridfold.input.text.BadInputException;
+import io.gridfold.input.text.Blanks;
 import io.gridfold.input.text.InputLimits;
 import io.gridfold.input.text.NullMarks;
 import io.gridfold.input.text.PointText;
@@ -199,8 +200,8 @@ public final class RowDraft {
 
   /** Sets a field, in place of whatever it held. All but a sensor may have blanks around it. */
   public void set(Field field, char[] text, int start, int end) {
-    int from = field == Field.SENSOR ? start : skipBlanks(text, start, end);
-    int until = field == Field.SENSOR ? end : dropBlanks(text, from, end);
+    int from = field == Field.SENSOR ? start : Blanks.skip(text, start, end);
+    int until = field == Field.SENSOR ? end : Blanks.drop(text, from, end);
     if (from == until && field.tag() < 0) {
       setNull(field, "is empty");
     } else {
@@ -340,8 +341,8 @@ public final class RowDraft {
   }
 
   private int partOfPosition(Field field, char[] text, int start, int end) {
-    int from = skipBlanks(text, start, end);
-    return numbers.partOfPosition(field, text, from, dropBlanks(text, from, end));
+    int from = Blanks.skip(text, start, end);
+    return numbers.partOfPosition(field, text, from, Blanks.drop(text, from, end));
   }
 
   /**
@@ -597,25 +598,5 @@ public final class RowDraft {
     numbers.latFitsAsLon = false;
     hasValue = false;
     further.discard();
-  }
-
-  public static int skipBlanks(char[] text, int from, int until) {
-    int at = from;
-    while (at < until && isBlank(text[at])) {
-      at++;
-    }
-    return at;
-  }
-
-  public static int dropBlanks(char[] text, int from, int until) {
-    int at = until;
-    while (at > from && isBlank(text[at - 1])) {
-      at--;
-    }
-    return at;
-  }
-
-  private static boolean isBlank(char c) {
-    return c == ' ' || c == '\t' || c == '\u00a0';
   }
 }

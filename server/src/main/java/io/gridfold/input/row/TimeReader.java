@@ -168,10 +168,7 @@ public final class TimeReader {
 
   private long numeric(char[] text, int from, int until, long nowMillis) {
     int scale = unitScale == null ? 0 : unitScale;
-    long millis = Decimals.scan(text, from, until, '.', scale, true);
-    if (millis == Decimals.NOT_A_NUMBER) {
-      millis = Decimals.scan(text, from, until, ',', scale, true);
-    }
+    long millis = Decimals.scanEither(text, from, until, '.', scale, true);
     if (millis == Decimals.NOT_A_NUMBER) {
       String shown = new String(text, from, until - from);
       String plain = withPlainSpaces(shown);

@@ -142,6 +142,15 @@ public final class Decimals {
     return negative ? -magnitude : magnitude;
   }
 
+  /** As {@link #scan}, with a decimal point or a decimal comma. The likelier is tried first. */
+  public static long scanEither(
+      char[] text, int from, int until, char likely, int scale, boolean floor) {
+    long scaled = scan(text, from, until, likely, scale, floor);
+    return scaled != NOT_A_NUMBER
+        ? scaled
+        : scan(text, from, until, likely == '.' ? ',' : '.', scale, floor);
+  }
+
   private static long round(long digits, int tail, long places, boolean floor, boolean negative) {
     if (places > DIGITS) {
       return floor && negative && digits != 0 ? 1 : 0;

@@ -25,14 +25,8 @@ public final class NullMarks {
 
   /** Blanks around a mark do not matter, and blanks alone are one. */
   public static boolean is(char[] text, int start, int end) {
-    int from = start;
-    int until = end;
-    while (from < until && isBlank(text[from])) {
-      from++;
-    }
-    while (from < until && isBlank(text[until - 1])) {
-      until--;
-    }
+    int from = Blanks.skip(text, start, end);
+    int until = Blanks.drop(text, from, end);
     if (from < until && mayBe(until - from, text[until - 1])) {
       for (char[] mark : CHARS) {
         if (mark[0] == text[from] && Arrays.equals(mark, 0, mark.length, text, from, until)) {
@@ -60,10 +54,6 @@ public final class NullMarks {
       }
     }
     return false;
-  }
-
-  public static boolean isBlank(char c) {
-    return c == ' ' || c == '\t' || c == '\u00a0';
   }
 
   /** Most sensors end in a digit, and no mark does. */

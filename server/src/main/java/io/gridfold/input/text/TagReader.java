@@ -107,10 +107,7 @@ public final class TagReader {
   }
 
   private static long number(char[] text, int from, int until, int scale) {
-    long number = Decimals.scan(text, from, until, '.', scale, false);
-    return number == Decimals.NOT_A_NUMBER
-        ? Decimals.scan(text, from, until, ',', scale, false)
-        : number;
+    return Decimals.scanEither(text, from, until, '.', scale, false);
   }
 
   /** As {@link #choice}, but a text that has none throws {@link BadInputException}. */

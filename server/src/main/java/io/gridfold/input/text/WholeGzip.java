@@ -66,19 +66,13 @@ public class WholeGzip extends GZIPInputStream {
   }
 
   /** Remembers the last eight bytes, little-endian. */
-  private static final class Source extends InputStream {
+  private static final class Source extends BulkStream {
     private final InputStream in;
     private long lastBytes;
     private boolean pastHeader;
 
     Source(InputStream in) {
       this.in = in;
-    }
-
-    @Override
-    public int read() throws IOException {
-      byte[] one = new byte[1];
-      return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
     }
 
     @Override
