@@ -10,7 +10,6 @@ import io.gridfold.api.Refusal;
 import io.gridfold.api.RestoreStep;
 import io.gridfold.api.Service;
 import io.gridfold.http.exchange.AdminCutHeader;
-import io.gridfold.http.exchange.Body;
 import io.gridfold.http.exchange.Exchange;
 import io.gridfold.http.text.HttpError;
 import io.gridfold.http.text.Json;
@@ -66,26 +65,24 @@ record AdminEndpoints(Service service) {
   void setRetention(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
     exchange.readBody(
-        new Body(
-            exchange,
-            BODY_BYTES,
-            (bytes, length) -> {
-              String retention = retention(bytes, length);
-              long millis = retention == null ? 0 : QueryTimes.duration("retention", retention);
-              Changes changes = changes(exchange);
-              exchange.await(
-                  countBefore(dataset, millis),
-                  counted ->
-                      replyCut(
-                          exchange,
-                          "set the retention of dataset "
-                              + dataset
-                              + " to "
-                              + (millis == 0 ? "forever" : millis + "ms"),
-                          changes.setRetention(dataset, millis, counted),
-                          "-X PUT $URL/v1/datasets/%s/retention -H 'Content-Type: application/json' -d '{\"retention\": \"%s\"}'"
-                              .formatted(dataset, retention)));
-            }));
+        BODY_BYTES,
+        (bytes, length) -> {
+          String retention = retention(bytes, length);
+          long millis = retention == null ? 0 : QueryTimes.duration("retention", retention);
+          Changes changes = changes(exchange);
+          exchange.await(
+              countBefore(dataset, millis),
+              counted ->
+                  replyCut(
+                      exchange,
+                      "set the retention of dataset "
+                          + dataset
+                          + " to "
+                          + (millis == 0 ? "forever" : millis + "ms"),
+                      changes.setRetention(dataset, millis, counted),
+                      "-X PUT $URL/v1/datasets/%s/retention -H 'Content-Type: application/json' -d '{\"retention\": \"%s\"}'"
+                          .formatted(dataset, retention)));
+        });
   }
 
   /** No failure holds the command up, since it may be what frees a full disk. */
@@ -108,40 +105,31 @@ record AdminEndpoints(Service service) {
     String dataset = parameters.dataset();
     long millis = firstRetention(parameters);
     exchange.readBody(
-        new Body(
-            exchange,
-            TAGS_BYTES,
-            (bytes, length) -> {
-              Tags tags = tags(bytes, length);
-              replyCut(
-                  exchange,
-                  "declare the tags of dataset "
-                      + dataset
-                      + (millis == 0 ? "" : ", if new with a retention of " + millis + "ms"),
-                  changes(exchange).declare(dataset, tags, millis));
-            }));
+        TAGS_BYTES,
+        (bytes, length) -> {
+          Tags tags = TagsJson.read(tree(bytes, length));
+          replyCut(
+              exchange,
+              "declare the tags of dataset "
+                  + dataset
+                  + (millis == 0 ? "" : ", if new with a retention of " + millis + "ms"),
+              changes(exchange).declare(dataset, tags, millis));
+        });
   }
 
   void declareMeasurements(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
     exchange.readBody(
-        new Body(
-            exchange,
-            TAGS_BYTES,
-            (bytes, length) ->
-                replyCut(
-                    exchange,
-                    "declare the measurements of dataset " + dataset,
-                    changes(exchange).declare(dataset, measurements(bytes, length)))));
+        TAGS_BYTES,
+        (bytes, length) ->
+            replyCut(
+                exchange,
+                "declare the measurements of dataset " + dataset,
+                changes(exchange).declare(dataset, measurements(bytes, length))));
   }
 
   private static Measurements measurements(byte[] bytes, int length) {
-    JsonNode names;
-    try {
-      names = Json.MAPPER.readTree(bytes, 0, length);
-    } catch (JacksonException e) {
-      throw Json.refusal(e);
-    }
+    JsonNode names = tree(bytes, length);
     if (!names.isArray()
         || names.isEmpty()
         || names.size() > Measurements.MOST
@@ -154,9 +142,9 @@ record AdminEndpoints(Service service) {
     return Measurements.declaring(names.valueStream().map(JsonNode::asString).toList());
   }
 
-  private static Tags tags(byte[] bytes, int length) {
+  private static JsonNode tree(byte[] bytes, int length) {
     try {
-      return TagsJson.read(Json.MAPPER.readTree(bytes, 0, length));
+      return Json.MAPPER.readTree(bytes, 0, length);
     } catch (JacksonException e) {
       throw Json.refusal(e);
     }
@@ -173,18 +161,17 @@ record AdminEndpoints(Service service) {
     }
     int id = datasetId(parameters);
     exchange.readBody(
-        new Body(
-            exchange,
-            TAGS_BYTES,
-            (bytes, length) ->
-                replyCut(
-                    exchange,
-                    "begin the restore of dataset " + dataset,
-                    changes(exchange)
-                        .restore(
-                            dataset,
-                            RestoreStep.beginning(tags(bytes, length), quantity, source, times, id),
-                            millis))));
+        TAGS_BYTES,
+        (bytes, length) ->
+            replyCut(
+                exchange,
+                "begin the restore of dataset " + dataset,
+                changes(exchange)
+                    .restore(
+                        dataset,
+                        RestoreStep.beginning(
+                            TagsJson.read(tree(bytes, length)), quantity, source, times, id),
+                        millis)));
   }
 
   void noteOrigin(Exchange exchange, Parameters parameters) {
@@ -241,11 +228,7 @@ record AdminEndpoints(Service service) {
   }
 
   private static int datasetId(Parameters parameters) {
-    String id = Objects.requireNonNullElse(parameters.get("id"), "0");
-    if (!id.matches("[0-9]{1,9}")) {
-      throw HttpError.badRequest("id must be a dataset's, but is " + quote(id));
-    }
-    return Integer.parseInt(id);
+    return (int) parameters.number("id", 0, Integer.MAX_VALUE, 0);
   }
 
   private static @Nullable String retention(byte[] bytes, int length) {
@@ -309,12 +292,8 @@ record AdminEndpoints(Service service) {
   }
 
   void acceptLoss(Exchange exchange, Parameters parameters) {
-    String id = parameters.require("id");
-    if (!id.matches("[0-9]{1,18}")) {
-      throw HttpError.badRequest(
-          "id must be the number that GET /v1/loss gave, but is " + quote(id));
-    }
-    CompletableFuture<LostReadings> change = changes(exchange).acceptLoss(Long.parseLong(id));
+    long id = parameters.number("id", 0, Long.MAX_VALUE);
+    CompletableFuture<LostReadings> change = changes(exchange).acceptLoss(id);
     endWith(exchange, change);
     CompletableFuture<LostReadings> shown =
         showingHow(change, "-X POST $URL/v1/loss/accept?id=" + id);

@@ -140,10 +140,6 @@ final class Exchange {
   }
 
   /** Collects the body and passes it on. */
-  public void readBody(Body collector) {
-    kept.collect(collector);
-  }
-
   public void readBody(int limitBytes, Body.Receiver next) {
     kept.collect(new Body(this, limitBytes, next));
   }
