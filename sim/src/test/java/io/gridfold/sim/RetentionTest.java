@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
+import io.gridfold.api.Changes;
+import io.gridfold.api.Sending;
 import io.gridfold.api.Service;
 import io.gridfold.api.Service.Written;
 import io.gridfold.node.salvage.Salvage;
@@ -127,6 +129,23 @@ class RetentionTest {
     world.runFor(20 * SECONDS);
     assertEquals(2, count());
     assertTrue(lags());
+  }
+
+  @Test
+  void norDoesItWhenItIsSentAgainAfterALostReply() {
+    retain(5 * DAY);
+    write(4, 1);
+    skewAllClocks(365 * DAY);
+    world.runFor(20 * SECONDS);
+    long meantAt = call(node -> CompletableFuture.completedFuture(node.adminCut()));
+    for (int sent = 0; sent < 2; sent++) {
+      call(node ->
+          node.sent(new Sending(node.adminCut(), Changes.ANY_ADMIN_CUT, meantAt))
+              .setRetention("noise", 30 * DAY));
+    }
+    assertEquals(2, count());
+    retain(30 * DAY);
+    assertEquals(0, count());
   }
 
   @ParameterizedTest
