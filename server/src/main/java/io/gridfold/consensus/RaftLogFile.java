@@ -210,11 +210,7 @@ final class RaftLogFile {
 
   /** Keeps that verdict over a reboot, if there is room. */
   void markOutdated(long lastIndex) {
-    try {
-      AtomicFile.write(disk, FOLDER + "/" + OUTDATED + lastIndex, new byte[0]);
-    } catch (DiskFullException _) {
-      // The node stops all the same.
-    }
+    AtomicFile.writeIfRoom(disk, FOLDER + "/" + OUTDATED + lastIndex, new byte[0]);
   }
 
   private void delete(String mark) {

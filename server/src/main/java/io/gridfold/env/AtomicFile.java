@@ -86,6 +86,16 @@ public final class AtomicFile implements AutoCloseable {
     }
   }
 
+  /** The same, and says whether there was room. */
+  public static boolean writeIfRoom(Disk disk, String path, byte[] bytes) {
+    try {
+      write(disk, path, bytes);
+      return true;
+    } catch (DiskFullException _) {
+      return false;
+    }
+  }
+
   /** Adds to the draft or, after the commit, to the file. */
   public void append(ByteBuffer bytes) {
     output.append(bytes);

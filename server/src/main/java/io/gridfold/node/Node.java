@@ -29,7 +29,6 @@ import io.gridfold.tile.TileMessage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,28 +47,21 @@ public final class Node {
    */
   private static final int REREAD_SECONDS = 10;
 
-  private record Recalled(
+  /** What a start has read of its folder. */
+  record Recalled(
       PeerGate.Remembered remembered, Stamps stamps, boolean staysAlone, Absent absent) {}
 
   private final Env env;
   private final NodeConfig config;
-  private final Function<Recalled, RunningNode> maker;
+  private final Tuning tuning;
+  private final StoreSettings settings;
   private final NodeService service;
 
   public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
     this.env = env;
     this.config = config;
-    maker =
-        recalled ->
-            new RunningNode(
-                env,
-                config,
-                recalled.remembered,
-                recalled.stamps,
-                recalled.staysAlone,
-                recalled.absent,
-                tuning,
-                settings);
+    this.tuning = tuning;
+    this.settings = settings;
     service = new NodeService(env);
   }
 
@@ -123,7 +115,7 @@ public final class Node {
                 env.loop().schedule(Tuning.SECONDS, () -> start(watcher, failedReads + 1));
                 return;
               }
-              RunningNode running = maker.apply(recalled);
+              var running = new RunningNode(env, config, recalled, tuning, settings);
               running.watchLedger(watcher);
               running.start();
               service.open(running);

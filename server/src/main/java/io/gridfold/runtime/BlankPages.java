@@ -1,11 +1,7 @@
 package io.gridfold.runtime;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import java.lang.foreign.FunctionDescriptor;
+import io.gridfold.env.Libc;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
 
 /**
@@ -20,12 +16,6 @@ final class BlankPages {
   private static final int MAP_ANONYMOUS = 0x20;
   private static final int FLAGS = MAP_PRIVATE | MAP_FIXED | MAP_ANONYMOUS;
 
-  private static final MethodHandle MAP =
-      ReadAdvice.find(
-          "mmap",
-          FunctionDescriptor.of(
-              JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
-
   private BlankPages() {}
 
   /** Takes the mapping of a whole file. If the kernel refuses, the collector frees it later. */
@@ -34,9 +24,7 @@ final class BlankPages {
       return;
     }
     try {
-      long _ = (long) MAP.invokeExact(file.address(), file.byteSize(), PROT_READ, FLAGS, -1, 0L);
-    } catch (Throwable failure) {
-      throw new IllegalStateException(failure);
+      Libc.map(file.address(), file.byteSize(), PROT_READ, FLAGS);
     } finally {
       // Once it is collected, its addresses may be given to something else.
       Reference.reachabilityFence(file);

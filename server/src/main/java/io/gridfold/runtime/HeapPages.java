@@ -1,10 +1,6 @@
 package io.gridfold.runtime;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.invoke.MethodHandle;
+import io.gridfold.env.Libc;
 import java.lang.management.ManagementFactory;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
@@ -24,8 +20,6 @@ public final class HeapPages {
   private static final long STEP_BYTES = 2 << 20;
 
   private static final Pattern RANGE = Pattern.compile("\\[0x(\\p{XDigit}+), 0x(\\p{XDigit}+)\\)");
-  private static final MethodHandle ADVISE =
-      ReadAdvice.find("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
   private HeapPages() {}
 
@@ -41,11 +35,7 @@ public final class HeapPages {
         until > from && goesOn.getAsBoolean();
         until -= STEP_BYTES) {
       long at = Math.max(from, until - STEP_BYTES);
-      try {
-        int _ = (int) ADVISE.invokeExact(at, until - at, MADV_POPULATE_WRITE);
-      } catch (Throwable failure) {
-        Fatal.halt(failure);
-      }
+      Libc.advise(at, until - at, MADV_POPULATE_WRITE);
     }
   }
 

@@ -2,17 +2,16 @@ package io.gridfold.runtime;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import java.lang.foreign.FunctionDescriptor;
+import io.gridfold.env.Libc;
 import java.lang.invoke.MethodHandle;
 
 /** Java's own thread priorities do nothing on Linux, where setpriority acts on one thread. */
 final class Nice {
   private static final int PRIO_PROCESS = 0;
   private static final int THIS_THREAD = 0;
-  private static final MethodHandle SET_PRIORITY =
-      ReadAdvice.find("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
-  private static final MethodHandle GET_PRIORITY =
-      ReadAdvice.find("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+  private static final MethodHandle SET =
+      Libc.find("setpriority", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final MethodHandle GET = Libc.find("getpriority", JAVA_INT, JAVA_INT, JAVA_INT);
 
   private Nice() {}
 
@@ -22,13 +21,9 @@ final class Nice {
    * @param nice from 0 to 19; every 3 more about halve a thread's share of a busy core
    */
   static void set(int nice) {
-    try {
-      // Root could make a thread less nice than the one that started it, and nobody else.
-      if (nice > (int) GET_PRIORITY.invokeExact(PRIO_PROCESS, THIS_THREAD)) {
-        int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, THIS_THREAD, nice);
-      }
-    } catch (Throwable failure) {
-      Fatal.halt(failure);
+    // Root could make a thread less nice than the one that started it, and nobody else.
+    if (nice > (int) Libc.call(GET, PRIO_PROCESS, THIS_THREAD)) {
+      Libc.call(SET, PRIO_PROCESS, THIS_THREAD, nice);
     }
   }
 }

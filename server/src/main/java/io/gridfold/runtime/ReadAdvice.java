@@ -1,14 +1,11 @@
 package io.gridfold.runtime;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.gridfold.env.Disk;
+import io.gridfold.env.Libc;
 import io.gridfold.env.Tuning;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
 import java.util.Arrays;
 
@@ -19,7 +16,6 @@ import java.util.Arrays;
  * cost of a search that needs no disk, so none is given for pages that were in memory within the
  * last minute. Any thread may call it, and a race only changes when advice is given.
  */
-@SuppressWarnings("restricted")
 final class ReadAdvice implements Disk.ReadAhead {
   private static final int MADV_RANDOM = 1;
   private static final int MADV_WILLNEED = 3;
@@ -29,10 +25,7 @@ final class ReadAdvice implements Disk.ReadAhead {
   private static final long MOST_BYTES = 128 << 10;
 
   /** The call needs an address at the start of a page. */
-  private static final long PAGE_BYTES = pageBytes();
-
-  private static final MethodHandle ADVISE =
-      find("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final long PAGE_BYTES = (int) Libc.call(Libc.find("getpagesize", JAVA_INT));
 
   /** Looking at all of a file's pages costs about as much as so many pieces of advice. */
   private static final int ADVICE_A_LOOK = 256;
@@ -50,19 +43,6 @@ final class ReadAdvice implements Disk.ReadAhead {
   ReadAdvice(MemorySegment file) {
     this.file = file;
     advise(file.address(), file.byteSize(), MADV_RANDOM);
-  }
-
-  static MethodHandle find(String name, FunctionDescriptor type) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type);
-  }
-
-  private static long pageBytes() {
-    try {
-      return (int) find("getpagesize", FunctionDescriptor.of(JAVA_INT)).invokeExact();
-    } catch (Throwable failure) {
-      throw new IllegalStateException(failure);
-    }
   }
 
   @Override
@@ -116,11 +96,6 @@ final class ReadAdvice implements Disk.ReadAhead {
 
   private static void advise(long address, long bytes, int advice) {
     long from = address & -PAGE_BYTES;
-    try {
-      // It is only advice, so a failure costs time and nothing else.
-      int _ = (int) ADVISE.invokeExact(from, address + bytes - from, advice);
-    } catch (Throwable failure) {
-      Fatal.halt(failure);
-    }
+    Libc.advise(from, address + bytes - from, advice);
   }
 }

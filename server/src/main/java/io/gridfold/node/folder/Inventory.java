@@ -8,7 +8,6 @@ import io.gridfold.env.DamageReports;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
-import io.gridfold.env.DiskFullException;
 import io.gridfold.intake.log.LogFile;
 import io.gridfold.intake.log.Provenance;
 import io.gridfold.ledger.cut.LedgerView;
@@ -122,11 +121,8 @@ public record Inventory(
 
   /** Keeps the verdict for later starts, and returns what stops this one. Blocks on the disk. */
   static DataLossException condemn(Disk disk, String verdict) {
-    try {
-      AtomicFile.write(disk, VERDICT, (verdict + "\n").getBytes(UTF_8));
-    } catch (DiskFullException _) {
-      // The ledger cannot grow on a full disk either.
-    }
+    // The ledger cannot grow on a full disk either.
+    AtomicFile.writeIfRoom(disk, VERDICT, (verdict + "\n").getBytes(UTF_8));
     return stop(verdict);
   }
 

@@ -2,7 +2,6 @@ package io.gridfold.node.folder;
 
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.Disk;
-import io.gridfold.env.DiskFullException;
 import io.gridfold.env.UnusableFolderException;
 
 /**
@@ -34,16 +33,9 @@ public final class StayAlone {
           "this node has run with stay-alone, so its cluster can never grow, but it is given a seed",
           "Take the seed out. To get more nodes, back this one up, and restore that into a new cluster");
     }
-    return recorded || (given && record(disk));
-  }
-
-  /** With no room for the file, the option does not count yet. */
-  private static boolean record(Disk disk) {
-    try {
-      AtomicFile.write(disk, FolderPart.LEDGER.folder + "/" + NAME, new byte[0]);
-      return true;
-    } catch (DiskFullException _) {
-      return false;
-    }
+    // With no room for the file, the option does not count yet.
+    return recorded
+        || (given
+            && AtomicFile.writeIfRoom(disk, FolderPart.LEDGER.folder + "/" + NAME, new byte[0]));
   }
 }
