@@ -252,6 +252,8 @@ final class Corrections {
 
   /** Whether corrections go in after a dataset's erasure that the source has then erased again. */
   private boolean isOvertaken(String dataset, Own own, Erasure again) {
+    // A carried erasure's own runs lack those that came after the carrying.
+    RestoreRuns runs = own.runs.plus(earlierRuns(dataset));
     return saved.sourcesOf(dataset).entrySet().stream()
         .anyMatch(source -> {
           String id = source.getKey();
@@ -259,7 +261,7 @@ final class Corrections {
           long readCut =
               again.liftedCut() == 0
                   ? Math.min(again.cut(), source.getValue())
-                  : own.runs.reach(id, cut -> cut < again.cut());
+                  : runs.reach(id, cut -> cut < again.cut());
           return known.contains(again)
               && known.stream()
                   .filter(one -> one.rule().overlaps(again.rule().bounds()))

@@ -23,7 +23,11 @@ record RestoreRuns(List<Run> all) {
   }
 
   RestoreRuns plus(Run next) {
-    return new RestoreRuns(Stream.concat(all.stream(), Stream.of(next)).toList());
+    return plus(new RestoreRuns(List.of(next)));
+  }
+
+  RestoreRuns plus(RestoreRuns others) {
+    return new RestoreRuns(Stream.concat(all.stream(), others.all.stream()).toList());
   }
 
   /** Whether the dataset has lifted one of its erasures since the first. */

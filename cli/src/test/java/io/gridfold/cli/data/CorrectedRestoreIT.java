@@ -38,6 +38,7 @@ class CorrectedRestoreIT {
     Map<String, ThrowingConsumer<CorrectedRestore>> plays = new LinkedHashMap<>();
     plays.put("declared", CorrectedRestore::liftWhatWasDeclared);
     plays.put("again", CorrectedRestore::beginAgainBesideACorrectedAttempt);
+    plays.put("erasedAgainAfterCarrying", one -> one.play(106));
     for (int i = 0; i < Integer.getInteger("restore.seeds", 12); i++) {
       int seed = Integer.getInteger("restore.seed", 0) + i;
       plays.put("seed" + seed, one -> one.play(seed));
