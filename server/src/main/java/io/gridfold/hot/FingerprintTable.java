@@ -30,6 +30,9 @@ public final class FingerprintTable {
 
   private static final int MANY_ENTRIES = 12;
 
+  /** A shard gets so many lines in two steps, since each costs as much as adding 100 rows. */
+  private static final int QUICK_LINES = 32;
+
   /** A shard's word is its number of lines, and above that its address in lines. */
   private static final int LINE_COUNT_BITS = 22;
 
@@ -181,6 +184,7 @@ public final class FingerprintTable {
   /** Each shard grows by a factor of its own, so that they do not all do so at once. */
   private boolean grow(int number) {
     long count = 1 + 64L * sizes[number] / (64 * FEW_ENTRIES + number % 64);
+    count = Math.max(count, Math.min(QUICK_LINES, QUICK_LINES / 4 * (1 + lines(shards[number]))));
     Block block;
     try {
       block = pool.allocate(count * Memory.LINE_BYTES);
