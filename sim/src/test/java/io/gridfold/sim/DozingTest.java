@@ -102,8 +102,7 @@ class DozingTest {
     idle.forEach(other -> assertTrue(cuts.get(other.host()) > before, other + " has no news"));
   }
 
-  @Test
-  void aNodeThatIsGivenATileSubscribes() {
+  private void moveTileToIdleNodes() {
     for (Member leaving : scene.nodes().stream().filter(node -> !idle.contains(node)).toList()) {
       scene.rig.insist(
           "a drain", outcome -> scene.rig.client().drain(idle.getFirst(), leaving, outcome));
@@ -112,6 +111,11 @@ class DozingTest {
         .rig
         .health()
         .await(() -> scene.replicas().stream().allMatch(idle::contains), "the tile stays");
+  }
+
+  @Test
+  void aNodeThatIsGivenATileSubscribes() {
+    moveTileToIdleNodes();
     subscribers.clear();
     scene.world.runFor(SECONDS);
     List<Member> voters = scene.rig.health().inLedger("leader", "member");
@@ -122,10 +126,11 @@ class DozingTest {
 
   @Test
   void aNodeWhoseTilesRestDozesUntilALateRowComes() {
+    moveTileToIdleNodes();
     feed.stop();
     scene.awaitTrim();
-    var others = new Feed(scene.rig, "other", List.of(idle.getFirst()), 500, 0);
-    scene.world.runFor(10 * SECONDS);
+    // A slab is finished by the second checkpoint.
+    scene.world.runFor(70 * SECONDS);
     subscribers.clear();
     scene.world.runFor(SECONDS);
     List<Member> resting =
@@ -139,7 +144,6 @@ class DozingTest {
     resting.forEach(scene::ask);
     assertTrue(scene.world.nowNanos() - sinceNanos < 150 * MILLIS);
     resting.forEach(node -> assertTrue(subscribers.contains(node.host()), node + " dozes"));
-    others.stop();
   }
 
   @Test

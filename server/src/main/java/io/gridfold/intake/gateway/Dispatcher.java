@@ -147,7 +147,10 @@ final class Dispatcher {
     sweeper =
         new Pacer(
             context.loop(),
-            () -> SWEEP.nanosAfter(context.nowNanos() - dispatchedAtNanos),
+            () ->
+                context.feed().isDozing()
+                    ? LULL_NANOS
+                    : SWEEP.nanosAfter(context.nowNanos() - dispatchedAtNanos),
             this::sweep);
     context.peers().onDisconnected(this::sweep);
   }

@@ -137,11 +137,12 @@ public final class LedgerView {
 
   /**
    * About the least time between two cuts. It grows with the cluster, since each cut costs
-   * messages.
+   * messages, and every node applies it.
    */
   public long cutGapNanos() {
     long nodes = state.map.nodes().size();
-    return Math.clamp(nodes * 2_000_000 - 5_000_000, 3 * Tuning.MILLIS, 40 * Tuning.MILLIS);
+    long mostNanos = Math.clamp(nodes * 100_000, 40 * Tuning.MILLIS, 50 * Tuning.MILLIS);
+    return Math.clamp(nodes * 2_000_000 - 5_000_000, 3 * Tuning.MILLIS, mostNanos);
   }
 
   /** The listener runs after each entry, and after a snapshot, which may skip trimmed cuts. */

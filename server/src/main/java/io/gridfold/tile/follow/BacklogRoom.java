@@ -26,6 +26,10 @@ public final class BacklogRoom {
             "Chunks that tile replicas have listed, and not yet applied.");
   }
 
+  public boolean isEmpty() {
+    return chunks == 0;
+  }
+
   boolean allowsMore(Backlog backlog) {
     return backlog.size() < LEAST_CHUNKS || chunks < mostChunks;
   }

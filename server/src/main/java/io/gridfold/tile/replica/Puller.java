@@ -18,6 +18,7 @@ import io.gridfold.merge.MergeWorker;
 import io.gridfold.peer.BulkCalls;
 import io.gridfold.peer.Peers;
 import io.gridfold.tile.follow.Backlog;
+import io.gridfold.tile.follow.BacklogRoom;
 import io.gridfold.tile.follow.Follower;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -70,6 +71,7 @@ final class Puller {
   private final Context context;
   private final Tiles tiles;
   private final MergeWorker worker;
+  private final BacklogRoom backlogs;
   private final BulkCalls catchUps;
   private final Pacer pacer;
   private final Pacer hurrier;
@@ -83,7 +85,8 @@ final class Puller {
   /** Whether the pushes of some open stream have stopped. */
   private boolean hurrying;
 
-  Puller(Context context, Tiles tiles, MergeWorker worker) {
+  Puller(Context context, Tiles tiles, MergeWorker worker, BacklogRoom backlogs) {
+    this.backlogs = backlogs;
     this.context = context;
     this.tiles = tiles;
     this.worker = worker;
@@ -101,6 +104,9 @@ final class Puller {
       hurrier.soon();
     } else {
       pacer.later();
+    }
+    if (backlogs.isEmpty()) {
+      pacer.callOff();
     }
   }
 

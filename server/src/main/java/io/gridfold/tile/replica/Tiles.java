@@ -74,6 +74,7 @@ public final class Tiles {
   private long seenCut;
   private long seenMapCut;
   private long rankedAt;
+  private long emptyTicks;
 
   public Tiles(
       Context context,
@@ -87,7 +88,8 @@ public final class Tiles {
     this.stores = stores;
     this.reserve = reserve;
 
-    puller = new Puller(context, this, worker);
+    var backlogs = new BacklogRoom(context);
+    puller = new Puller(context, this, worker, backlogs);
     checkpointer = new Checkpointer(context, this, stores);
     acquirer = new Acquirer(context, this, stores, rowSource, copyCheck);
     scrubber = new Scrubber(context, this);
@@ -102,7 +104,7 @@ public final class Tiles {
             checkpointer::hasRoom,
             checkpointer::onAdding,
             new Bundler(context.env()),
-            new BacklogRoom(context),
+            backlogs,
             this::onApplied,
             lagTimer);
   }
@@ -541,6 +543,9 @@ public final class Tiles {
   }
 
   private void tick() {
+    if (replicas.isEmpty() && context.skipsChore(emptyTicks++)) {
+      return;
+    }
     if (!awake.stream()
         .allMatch(replica -> replica.follower instanceof Follower follower && follower.isIdle())) {
       context.feed().rouse();
