@@ -87,9 +87,6 @@ public interface Consensus {
   /** The last {@link #setSeeds}, or none. */
   List<NodeId> seeds();
 
-  /** The group's first members, or none while this node has not been told of them. */
-  List<NodeId> founders();
-
   /** Goes on as after a restart, under the start's number that the voucher now has. */
   void startOver();
 

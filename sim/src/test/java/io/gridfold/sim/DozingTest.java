@@ -5,6 +5,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.ClusterStatus.TileStatus;
 import io.gridfold.control.health.ControlMessage.Heartbeats;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.Follow;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,16 +95,15 @@ class DozingTest {
 
   @Test
   void aChangeOfTheMapReachesAllAtOnce() {
-    Member node = idle.getFirst();
     feed.stop();
     long before = scene.rig.history().highestCut();
-    var first = scene.rig.history().dataset("new").newBatch(scene.newReadings(1));
-    scene.rig.insist("a first write", outcome -> scene.rig.client().write(node, first, outcome));
+    writeTo("new");
     scene.world.runFor(50 * MILLIS);
     idle.forEach(other -> assertTrue(cuts.get(other.host()) > before, other + " has no news"));
   }
 
-  private void moveTileToIdleNodes() {
+  @Test
+  void aNodeThatIsGivenATileSubscribes() {
     for (Member leaving : scene.nodes().stream().filter(node -> !idle.contains(node)).toList()) {
       scene.rig.insist(
           "a drain", outcome -> scene.rig.client().drain(idle.getFirst(), leaving, outcome));
@@ -111,11 +112,6 @@ class DozingTest {
         .rig
         .health()
         .await(() -> scene.replicas().stream().allMatch(idle::contains), "the tile stays");
-  }
-
-  @Test
-  void aNodeThatIsGivenATileSubscribes() {
-    moveTileToIdleNodes();
     subscribers.clear();
     scene.world.runFor(SECONDS);
     List<Member> voters = scene.rig.health().inLedger("leader", "member");
@@ -124,26 +120,30 @@ class DozingTest {
     }
   }
 
+  /** Some of so many tiles' nodes are no relays and have no stream. */
   @Test
   void aNodeWhoseTilesRestDozesUntilALateRowComes() {
-    moveTileToIdleNodes();
-    feed.stop();
-    scene.awaitTrim();
-    // A slab is finished by the second checkpoint.
+    IntStream.range(0, 8).forEach(number -> writeTo("old" + number));
     scene.world.runFor(70 * SECONDS);
     subscribers.clear();
     scene.world.runFor(SECONDS);
-    List<Member> resting =
-        scene.replicas().stream()
-            .filter(node -> leaves.contains(node.host()) && !subscribers.contains(node.host()))
-            .toList();
-    assertTrue(!resting.isEmpty(), "no holder dozes");
+    int resting = 0;
+    for (TileStatus tile : scene.status().tiles()) {
+      List<Member> dozing =
+          tile.replicas().stream().map(scene::node)
+              .filter(node -> leaves.contains(node.host()) && !subscribers.contains(node.host()))
+              .toList();
+      resting += dozing.size();
+      writeTo(tile.dataset());
+      scene.world.runFor(20 * MILLIS);
+      dozing.forEach(node -> assertTrue(subscribers.contains(node.host()), node + " dozes"));
+    }
+    assertTrue(resting >= 3, resting + " holders doze");
+  }
 
-    long sinceNanos = scene.world.nowNanos();
-    scene.write(idle.getLast(), scene.newReadings(20));
-    resting.forEach(scene::ask);
-    assertTrue(scene.world.nowNanos() - sinceNanos < 150 * MILLIS);
-    resting.forEach(node -> assertTrue(subscribers.contains(node.host()), node + " dozes"));
+  private void writeTo(String dataset) {
+    var batch = scene.rig.history().dataset(dataset).newBatch(scene.newReadings(1));
+    scene.rig.insist("a write", outcome -> scene.rig.client().write(idle.getFirst(), batch, outcome));
   }
 
   @Test

@@ -126,7 +126,9 @@ final class Scrubber {
 
   /** What a tick reads at least, and what beginning a tile counts as. */
   private long leastBytes() {
-    return Math.max(1, copyBytesPerTick / LEAST_PACE_DIVISOR);
+    // Dozens of such nodes share a machine's disk and cores.
+    int sharers = context.tuning().isSmall() && context.map().isLarge() ? 10 : 1;
+    return Math.max(1, copyBytesPerTick / LEAST_PACE_DIVISOR / sharers);
   }
 
   private record Pass(Replica replica, Follower follower, Scrub scrub) {}
