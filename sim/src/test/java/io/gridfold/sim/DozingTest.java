@@ -130,7 +130,8 @@ class DozingTest {
     int resting = 0;
     for (TileStatus tile : scene.status().tiles()) {
       List<Member> dozing =
-          tile.replicas().stream().map(scene::node)
+          tile.replicas().stream()
+              .map(scene::node)
               .filter(node -> leaves.contains(node.host()) && !subscribers.contains(node.host()))
               .toList();
       resting += dozing.size();
@@ -143,7 +144,8 @@ class DozingTest {
 
   private void writeTo(String dataset) {
     var batch = scene.rig.history().dataset(dataset).newBatch(scene.newReadings(1));
-    scene.rig.insist("a write", outcome -> scene.rig.client().write(idle.getFirst(), batch, outcome));
+    scene.rig.insist(
+        "a write", outcome -> scene.rig.client().write(idle.getFirst(), batch, outcome));
   }
 
   @Test
