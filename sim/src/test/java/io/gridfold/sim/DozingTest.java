@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.ClusterStatus.TileStatus;
 import io.gridfold.control.health.ControlMessage.Heartbeats;
+import io.gridfold.intake.IntakeMessage.AskProgress;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.Follow;
 import io.gridfold.sim.cluster.Member;
@@ -91,6 +92,20 @@ class DozingTest {
       assertTrue(scene.world.nowNanos() - sinceNanos < 30 * MILLIS, node + " answered slowly");
       assertTrue(!subscribers.contains(node.host()), node + " was roused");
     }
+  }
+
+  @Test
+  void refusedWritesRouseNoGateway() {
+    feed.stop();
+    scene.swallow((_, message) -> message instanceof AskProgress);
+    var flood = new Feed(scene.rig, "d", idle, 20_000, 0);
+    scene.world.runFor(8 * SECONDS);
+    flood.stop();
+    scene.swallow((_, _) -> false);
+    assertTrue(scene.world.meters().count("client write OVERLOADED") > 1_000, flood::toString);
+    assertTrue(
+        idle.stream().filter(node -> subscribers.contains(node.host())).count() <= 6,
+        subscribers::toString);
   }
 
   @Test

@@ -41,7 +41,12 @@ final class CutPace {
 
   /** How long a batch may need from entering a chunk until its acknowledgement. */
   long commitNanos() {
-    long usualNanos = Arrays.stream(gapNanos).sorted().toArray()[gapNanos.length / 2];
+    // A node that dozes gets its cuts in batches, so most of their gaps are nothing.
+    long usualNanos =
+        context.feed().isDozing()
+            ? Math.max(
+                context.view().cutGapNanos(), Arrays.stream(gapNanos).sum() / gapNanos.length)
+            : Arrays.stream(gapNanos).sorted().toArray()[gapNanos.length / 2];
     return Math.min(CUTS_IN_A_COMMIT * usualNanos, Tuning.REQUEST_NANOS * 4 / 5);
   }
 }

@@ -261,7 +261,6 @@ final class Dispatcher {
    */
   private void onTurnedAway(int stream) {
     if (context.map().isOpen(stream)) {
-      context.feed().rouse();
       waryUntilNanos = context.nowNanos() + WARY_NANOS;
       fullUntilNanos = waryUntilNanos;
     }
