@@ -27,6 +27,7 @@ The marks then give one order, and the rest follows from the title:
 ## What the model found
 
 `CorrectedRestoreIT` plays seeded erasures, liftings, corrections, backups, broken runs and a carrying backup on a real node. Its reference knows no marks or ids: each run that starts loads at once all that no earlier one could have.
+The earlier commands fail both of its fixed plays and four of six seeds. These pass 30 fresh seeds.
 
 My first version repeated the earlier runs in each new mark, since an old mark may end first. Five of twelve seeds failed. All marks had ended while the run went on to fail at an hour that was already whole, and the repeat was then a plain merge that undid the corrections. So now, once there is a correction, each mark keeps one millisecond until a run succeeds. That made the repeated runs needless.
 The same thought gave one more case: a dataset that is whole before the others has no mark. The first mark of the others stands for it.
