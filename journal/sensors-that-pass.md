@@ -45,7 +45,7 @@ A passing row takes about 22 bytes more on disk. The file format already allowed
 My guess was that the first design would win, since one line holds all that is known of a sensor. But closing a bin then misses the cache in 16 MB of entries, where an array of codes has 2.7.
 Each miss costs about 25 ns here even when hundreds overlap, so the number of lines is what counts. Two misses were no quicker than three, of which one had mostly hit.
 
-The later hash saves 15 ns, and **was taken out again** ([the patch](../experiments/store/late-hashes.patch)). It changes which rows pass the filters, and one seed of `smallNodesTakeNewTilesUnnoticed` then failed, beside another that failed without it. Why was not traced.
+The later hash saves 15 ns, and **was taken out again** (it came back with [the fingerprints](fingerprints.md)). It changes which rows pass the filters, and one seed of `smallNodesTakeNewTilesUnnoticed` then failed, beside another that failed without it. Why was not traced.
 So **a known sensor's row costs about 2% more than it did,** by subtraction.
 
 **The roofline.** Numbering needs two misses and a hash, or about 60 ns, and takes 90. Adding to the head needs about one line for each row. Nothing else in the store is over 25 ns, so no single change can save a tenth.
