@@ -48,7 +48,11 @@ final class TailScan {
       }
       scratch.touched += seen;
       if (plain != null) {
-        addByTime(rows, found, count, plain);
+        for (int i = 0; i < count; i++) {
+          int row = found[i];
+          plain.add(
+              rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row], rows.valueE6()[row]);
+        }
       } else {
         walk.scan(rows, found, count);
       }
@@ -82,33 +86,6 @@ final class TailScan {
     for (int word = 0; word < words; word++) {
       scratch.mask[word] &= scratch.spare[word] ^ flip;
     }
-  }
-
-  /** Nearly all new rows are in the last span, and those are added up here. */
-  private static void addByTime(Rows rows, int[] found, int count, PlainBox question) {
-    int span = question.times.intervals() - 1;
-    long fromMillis = question.times.edge(span);
-    long untilMillis = question.times.edge(span + 1);
-    long[] times = rows.timeMillis();
-    long[] values = rows.valueE6();
-    long sum = 0;
-    long highHalves = 0;
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
-    int added = 0;
-    for (int i = 0; i < count; i++) {
-      int row = found[i];
-      if (times[row] >= fromMillis && times[row] < untilMillis) {
-        sum += values[row];
-        highHalves += values[row] >> 32;
-        min = Math.min(min, values[row]);
-        max = Math.max(max, values[row]);
-        added++;
-      } else if (span > 0) {
-        question.add(rows.lonE7()[row], rows.latE7()[row], times[row], values[row]);
-      }
-    }
-    question.totals.addHalves(span, added, sum, highHalves, min, max);
   }
 
   /** Marks those of some words' rows that are in the box's place, and returns how many they are. */

@@ -165,13 +165,6 @@ public final class SlabScan {
     return true;
   }
 
-  /** Copies the id of one of the {@link #sensors} of any batch, and returns its length. */
-  public int id(int code, byte[] into, int at) {
-    try (var access = open()) {
-      return access.readId(code, into, at);
-    }
-  }
-
   public SlabAccess open() {
     var access = new SlabAccess(version);
     if (sweeping) {
