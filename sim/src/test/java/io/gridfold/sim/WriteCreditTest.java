@@ -346,15 +346,15 @@ class WriteCreditTest {
   }
 
   /**
-   * It spans the first checkpoint, which stops every disk for seconds. About two seeds in five
-   * fail, and any change of timing picks other ones.
+   * It spans the first checkpoint, which stops every disk for seconds. About one seed in ten fails,
+   * and any change of timing picks other ones.
    */
   @Test
   @ExpectedToFail("writes are left in doubt")
   void moreThanSlowDisksTakeGets429() {
-    for (int seed = 1; seed <= 20; seed++) {
+    for (int seed = 1; seed <= 100; seed++) {
       scene = new Scene(seed, Feed.settings(), 3);
-      assertEquals(0, overloadSlowDisks(), "writes are left in doubt, with 503");
+      assertEquals(0, overloadSlowDisks(250), "writes are left in doubt, with 503");
     }
   }
 
@@ -364,7 +364,7 @@ class WriteCreditTest {
   void itDoesIfNoCheckpointKeepsTheDiskToItself(long seed) {
     scene = new Scene(seed, Feed.settings(), 3);
     scene.world.hosts().forEach(host -> host.letSyncsTakeTurns());
-    assertEquals(0, overloadSlowDisks(), "writes are left in doubt, with 503");
+    assertEquals(0, overloadSlowDisks(150), "writes are left in doubt, with 503");
   }
 
   static LongStream manySeeds() {
@@ -372,9 +372,9 @@ class WriteCreditTest {
   }
 
   /** Returns how many writes got 503. */
-  private long overloadSlowDisks() {
+  private long overloadSlowDisks(long syncMillis) {
     scene.write(scene.rig.anyNode(), scene.newReadings(1));
-    scene.world.hosts().forEach(host -> host.setSyncNanos(150 * MILLIS));
+    scene.world.hosts().forEach(host -> host.setSyncNanos(syncMillis * MILLIS));
     var feed = new Feed(scene.rig, "d", scene.nodes(), 20_000, 0);
     scene.world.runFor(8 * SECONDS);
     long before = scene.world.meters().count("client write UNAVAILABLE");
