@@ -79,6 +79,25 @@ Real margin needs cheaper side rows, and queries that leave a busy node sooner.
 The first version also swept for 3 s after an overload on an idle gateway. That refused nothing, but moved the simulation's events, and seed 2 of `smallNodesTakeNewTilesUnnoticed` then had 1,025 queries fail, half a minute later.
 Turns now end when a gateway is idle, and the seed passes. The weakness that it met is still there, and was not traced. Seed 1 has since met it too, with and without turns.
 
+## The end of a backlog, and the share out of turn
+
+`OrderedSendersTest` allows a spread of 12 s, and 4 seeds of 14 passed that, with 12.9 to 17.1. A trace of each second showed that all of it came in the last ten.
+A leader is 4 s ahead of the rear, and a few more if it has passed out of turn. So once the rear was about 10 s behind, leaders were nearer to the present than to it. They left, moved the front, and made the rest delayed, whose rear then stood still for up to 7 s.
+A write now leaves the backlog only if it is nearer to the present than to the leaders. The 14 seeds have 8.6 to 10.4 s, all of it in the first seconds, before there is an order. The test has gained seed 4, which had 13.6.
+
+The share out of turn had no cap, so a long backlog saved up millions of rows for its leaders. It is now capped at the rows that the gateway has in hand. A cap taken after finished writes were removed fell to 0 between two waves, which a test showed.
+
+One earlier pair of runs had stored 85,000 rows a second against 0.6.0's 130,000, from 300 senders that began spread over 200 s. That was run again, with the two builds side by side:
+
+| one node | 0.6.0, in rows a second | now |
+| --- | --- | --- |
+| two cores and `4g`, warmed up, offered 1.2 million: the mean of 55 s; of the last 30 | 880,000; 1,120,000 | 1,160,000; 1,350,000 |
+| the oldest sender after those 55 s, from 200 s behind | 217 s | 185 s |
+| one cold core and `2g`, offered 400,000, two pairs: the mean of one sample in each 10 s | 161,000 and 219,000 | 93,000 and 159,000 |
+
+So a warm node gains. On the cold core neither build answered queries in time, and single samples went from 20,000 to 340,000, but 0.6.0 led in both pairs, as it had before.
+The likely cause is that it goes on serving the quickest senders, whose rows are cheap, while its oldest ones get nothing: they were 229 and 239 s behind, against 202 and 223 now. That was not traced further.
+
 ## What is left
 
 - Clients that scramble their order, such as `gridfold bench`, were not measured again. The prototype did not cure them.
