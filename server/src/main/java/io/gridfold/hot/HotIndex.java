@@ -306,7 +306,7 @@ public final class HotIndex {
   }
 
   private long wantedMillis() {
-    return Math.max(demand.fromMillis(), reachMillis);
+    return shape.keepsWindows() ? Math.max(demand.fromMillis(), reachMillis) : Box.FOREVER;
   }
 
   private HotMemory.@Nullable Droppable droppable() {

@@ -1,6 +1,7 @@
 package io.gridfold.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.MemoryAccount;
@@ -10,6 +11,7 @@ import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Totals;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,8 +29,7 @@ class SmallNodeSlabsTest {
   @ParameterizedTest
   @ValueSource(ints = {384, 512, 1_024})
   void aSlabOutlastsThePoolAndIsSearchedInItsFiles(int memoryMib) {
-    var memory = new MemoryAccount(memoryMib);
-    var settings = StoreSettings.standard(memory.memoryBytes() / 8, memory.hotBytes());
+    StoreSettings settings = settings(memoryMib);
     var rig = new Rig(settings, Feed.Kind.TRAFFIC, 1);
     feed(rig);
 
@@ -47,6 +48,29 @@ class SmallNodeSlabsTest {
         verify(version, box);
       }
     }
+  }
+
+  @Test
+  void filesAreItsUsualWaySoItIsNeverColdAndJoinsSlabsThatWillSoonExpire() {
+    var rig = new Rig(settings(512), Feed.Kind.TRAFFIC, 1);
+    rig.store.setRetention(21 * 60_000);
+    feed(rig);
+    // The second ends the slab, since no rows have come.
+    rig.checkpoint();
+    rig.checkpoint();
+    var version = (Version) rig.store.current();
+    assertTrue(version.hot().memoryFromMillis() > LiveFeed.START_MILLIS + MILLIS / 2);
+
+    verify(version, new Box(0, SIDE_E7 / 10, 0, SIDE_E7 / 10, 0, Box.FOREVER));
+    assertFalse(version.isPastItsIndex(Box.ALL));
+    rig.settle();
+    assertEquals(0, rig.stores.coldRanks());
+    assertEquals(1, version.hot().slabs().getFirst().slab().stored.files().size());
+  }
+
+  private static StoreSettings settings(int memoryMib) {
+    var memory = new MemoryAccount(memoryMib);
+    return StoreSettings.standard(memory.memoryBytes() / 8, memory.hotBytes());
   }
 
   private void feed(Rig rig) {
