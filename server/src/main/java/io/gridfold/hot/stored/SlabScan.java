@@ -39,7 +39,7 @@ public final class SlabScan {
   public final long[] values;
   public final char[] tags;
 
-  /** Codes for {@link #id}. */
+  /** Codes for {@link SlabAccess#readId}. */
   public final int[] sensors;
 
   final SlabVersion version;
