@@ -51,7 +51,7 @@ final class Scrubber {
    */
   private final long firstTurn;
 
-  private long roundBytesPerTick;
+  private long roundStepBytes;
   private long ticks;
   private long nextRoundAtTick;
   private boolean looking;
@@ -93,7 +93,9 @@ final class Scrubber {
           .forEach(round.waiting::add);
     }
     // A copy that has not been read is not healthy, so it is read as fast as one would be made.
-    round.allow(Math.max(roundBytesPerTick, unchecked.isEmpty() ? 0 : copyBytesPerTick));
+    if (!unchecked.isEmpty() || ticks % ticksAStep() == 0) {
+      round.allow(Math.max(roundStepBytes, unchecked.isEmpty() ? 0 : copyBytesPerTick));
+    }
     verifying.allow(VERIFY_PACE_FACTOR * copyBytesPerTick);
   }
 
@@ -121,14 +123,17 @@ final class Scrubber {
     long roundTicks = Math.max(1, context.tuning().scrubNanos() / Tiles.TICK_NANOS);
     // Tiles that come and go shift the others' turns, so a round leaves some time to spare.
     roundTicks -= roundTicks / 25;
-    roundBytesPerTick = Math.max(leastBytes(), Math.ceilDiv(bytes, roundTicks));
+    roundStepBytes = Math.max(leastBytes(), ticksAStep() * Math.ceilDiv(bytes, roundTicks));
   }
 
-  /** What a tick reads at least, and what beginning a tile counts as. */
+  /** What a step reads at least, and what beginning a tile counts as. */
   private long leastBytes() {
-    // Dozens of such nodes share a machine's disk and cores.
-    int sharers = context.tuning().isSmall() && context.map().isLarge() ? 10 : 1;
-    return Math.max(1, copyBytesPerTick / LEAST_PACE_DIVISOR / sharers);
+    return Math.max(1, copyBytesPerTick / LEAST_PACE_DIVISOR);
+  }
+
+  /** Dozens of small nodes share a machine's disk and cores, so each reads at every tenth tick. */
+  private int ticksAStep() {
+    return context.tuning().isSmall() && context.map().isLarge() ? 10 : 1;
   }
 
   private record Pass(Replica replica, Follower follower, Scrub scrub) {}
