@@ -13,10 +13,10 @@ import org.junit.jupiter.api.Test;
  * are scaled down as their comments say; {@code gridfold sim --drill} runs the full sizes.
  */
 class MergeDrillsTest {
-  /** At the full rate, for one second. */
+  /** At the full rate, for long enough that the first bins of 4 s close. */
   @Test
   void theWholeFeedLandsInTwoCellsThatSplitWhileWritesContinue() {
-    Report report = MergeDrills.hotCell(new World(1), 400_000, 1);
+    Report report = MergeDrills.hotCell(new World(1), 400_000, 6);
     assertTrue(report.get("cell splits while writes went on") > 500, report::toString);
     assertTrue(report.get("mean rows behind the feed in the last beat") < 10_000, report::toString);
     // One beat and 12 ms, at any time of the run.
