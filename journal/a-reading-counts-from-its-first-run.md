@@ -30,7 +30,7 @@ The marks then give one order, and the rest follows from the title:
 The earlier commands fail both of its fixed plays and four of six seeds. These pass 30 fresh seeds.
 
 My first version repeated the earlier runs in each new mark, since an old mark may end first. Five of twelve seeds failed. All marks had ended while the run went on to fail at an hour that was already whole, and the repeat was then a plain merge that undid the corrections. So now, once there is a correction, each mark keeps one millisecond until a run succeeds. That made the repeated runs needless.
-The same thought gave one more case: a dataset that is whole before the others has no mark. The first mark of the others stands for it.
+The same thought gave one more case: a dataset that is whole before the others has no mark. The first mark of the others stands for it, [if that run took all datasets](bugs/other-datasets-restore-keeps-readings-out.md).
 
 A carried mark used to be matched with every manifest that had seen the same words, so a second attempt lost what the first had erased. It now names the dataset that it came from. A later seed showed that such a dataset's erasure passed for following a second one of the source, though corrections had gone in between.
 

@@ -17,7 +17,7 @@
 
 **Fix.** The node that takes the command counts what it would drop. That is exact, since the command runs only on a dataset that was not written meanwhile. The leader adds a note in the same entry, in the form that restores use, so no format changes and nodes of 0.6.0 keep it. The next backup with `--keep` saves what it can, names both counts and exits with 1. It cannot save the readings without breaking the retention.
 
-**Cost.** Setting a retention takes one query more, of 0.7 s at most. A backup exits with 1 once for nothing if such a tile was written and the counts differ, as with repeats, an erasure or a count that failed. A leader of 0.6.0 leaves no note.
+**Cost.** Setting a retention takes one query more, of 0.7 s at most. A backup exits with 1 once for nothing if such a tile was written and the counts differ, as with repeats or a count that failed. A leader of 0.6.0 leaves no note.
 
 **What is left.** A late reading that the horizon reaches in its usual steps before the next backup. Only the third option would show it.
 

@@ -56,7 +56,7 @@ final class Corrections {
   /** The cut of the last lifting in any of its datasets before this run, or 0. */
   final long lastLifting;
 
-  /** The first run that it finishes, of any dataset. */
+  /** The first run that it finishes, of those that took all datasets. */
   private final @Nullable Run first;
 
   private final Gridfold client;
@@ -82,7 +82,7 @@ final class Corrections {
     first =
         states.keySet().stream()
             .flatMap(this::marksOf)
-            .filter(one -> !RestoreMarks.isCarried(one))
+            .filter(one -> RestoreMarks.tookAll(one) && !RestoreMarks.isCarried(one))
             .map(Corrections::runOf)
             .min(Comparator.comparingLong(Run::lifting).thenComparingLong(Run::cut))
             .orElse(null);

@@ -40,7 +40,10 @@ final class RestoreMarks {
   /** Follows the end in the source of the mark that created its dataset. */
   private static final String CREATED = "-new";
 
-  /** Follows that, with the cut of the last lifting in the run's datasets, if there was one. */
+  /** Follows that if the run took several datasets, and so all of its backup's. */
+  private static final String ALL = "-all";
+
+  /** Follows those, with the cut of the last lifting in the run's datasets, if there was one. */
   private static final String LIFTED = "-t";
 
   private static final Pattern LAST_LIFTING = Pattern.compile(LIFTED + "([0-9]{1,18})");
@@ -138,6 +141,7 @@ final class RestoreMarks {
     return choice.startWord()
         + choice.times().toMillis()
         + (creates ? CREATED : "")
+        + (plan.datasets().size() > 1 ? ALL : "")
         + (lifting == 0 ? "" : LIFTED + lifting)
         + (last == 0 ? "" : ERASED + last)
         + sources.stream().map(one -> "," + one.word()).collect(Collectors.joining());
@@ -148,6 +152,10 @@ final class RestoreMarks {
     return marks.bySource().containsKey(source) || isCarried(source)
         ? source
         : source.replaceFirst("(?=(" + ERASED + "[0-9]+)?,)", CARRIED + saved.homeOf(dataset));
+  }
+
+  static boolean tookAll(String source) {
+    return Awaited.firstWordOf(source).contains(ALL);
   }
 
   static boolean isCarried(String source) {

@@ -2,7 +2,10 @@ package io.gridfold.cli.repository;
 
 import io.gridfold.api.Dropped;
 import io.gridfold.api.Service;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.ErasureFilter;
 import io.gridfold.reading.Periods;
+import io.gridfold.reading.Rows;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,15 +18,18 @@ import java.util.concurrent.atomic.AtomicLong;
  * come after the last backup.
  *
  * @param rows how many readings it dropped, or -1 if that is not known
- * @param savedRows how many of those times the last backup has, with repeats
+ * @param savedRows how many of those times the last backup has, with repeats, and without erased
+ *     ones
  */
 public record UnsavedDrop(String dataset, Instant until, long rows, long savedRows) {
   /** The cluster knows only which tiles were written, so equal counts clear a drop too. */
   static List<UnsavedDrop> since(
-      Repository repository, Manifest last, ClusterState state, long keepMillis, Instant now) {
+      Repository repository, Manifest last, Manifest next, ClusterState state, Instant now) {
+    long keepMillis = next.keepMillis();
     if (last.number() == 0 || keepMillis == 0) {
       return List.of();
     }
+    var erased = new ErasedReadings(next.erasures());
     var found = new ArrayList<UnsavedDrop>();
     for (Dropped drop :
         state.catalog.origins().stream().flatMap(note -> Dropped.parse(note).stream()).toList()) {
@@ -34,8 +40,10 @@ public record UnsavedDrop(String dataset, Instant until, long rows, long savedRo
         long saved =
             last.series().stream()
                 .filter(series -> dataset.equals(state.sourceOf(series)))
-                .flatMap(series -> series.objects().stream())
-                .mapToLong(object -> rowsOf(repository, object, drop))
+                .flatMapToLong(series ->
+                    series.objects().stream()
+                        .mapToLong(
+                            object -> rowsOf(repository, object, erased.in(series, object), drop)))
                 .sum();
         if (saved != drop.rows()) {
           found.add(
@@ -47,24 +55,29 @@ public record UnsavedDrop(String dataset, Instant until, long rows, long savedRo
     return found;
   }
 
-  /** It reads only an object at either end of the times. */
-  private static long rowsOf(Repository repository, HourObject object, Dropped drop) {
+  /** It reads only an object that is at either end of the times, or may have erased readings. */
+  private static long rowsOf(
+      Repository repository, HourObject object, ErasureFilter erased, Dropped drop) {
     Periods times = object.times().within(Periods.of(drop.fromMillis(), drop.untilMillis()));
     if (times.isEmpty()) {
       return 0;
     }
     Periods.Period part = times.list().getFirst();
-    if (part.fromMillis() == object.startMillis() && part.untilMillis() == object.untilMillis()) {
+    if (part.fromMillis() == object.startMillis()
+        && part.untilMillis() == object.untilMillis()
+        && !erased.overlaps(Box.ALL.during(part.fromMillis(), part.untilMillis()))) {
       return object.rows();
     }
     var count = new AtomicLong();
     try {
       new ObjectReader(repository, List.of(object))
-          .next(rows ->
-              count.addAndGet(
-                  Arrays.stream(rows.timeMillis(), 0, rows.size())
-                      .filter(millis -> millis >= part.fromMillis() && millis < part.untilMillis())
-                      .count()));
+          .next(all -> {
+            Rows rows = erased.others(all);
+            count.addAndGet(
+                Arrays.stream(rows.timeMillis(), 0, rows.size())
+                    .filter(millis -> millis >= part.fromMillis() && millis < part.untilMillis())
+                    .count());
+          });
     } catch (IOException _) {
       // What cannot be read is not shown to be saved.
     }
