@@ -38,7 +38,7 @@ Old and new nodes of 512m ran side by side in one cluster of 56 to 60, on six co
 
 | change, by itself | gain |
 | --- | --- |
-| Cuts in batches, slower timers, and timers called off | These were built together. Of 46 wake-ups that went, 23 were cuts. A gateway's main loop then took 16.5 ms for 2.5 requests a second |
+| Cuts in batches, slower timers, and timers called off | These were built together. Of 46 wake-ups that went, about half were cuts. A gateway's main loop then took 16.5 ms for 2.5 requests a second |
 | Looking at the disk at every tenth turn | 1.1 ms a second, from the threads for the disk and for Raft |
 | Calling records' constructors directly (`DirectCreators`) | An entry of four chunks is decoded in 7 µs, not 21, in a loop under the quick compiler. Jackson adapted a method handle for each record |
 | That, plain loops in `CutLog`, and no look at a round every 3 ms | The same gateway's main loop took 8.7 ms, and woke 27 times for 40. It was warmer too |

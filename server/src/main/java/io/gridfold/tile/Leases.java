@@ -20,10 +20,6 @@ public final class Leases<T> {
   private final long lifeNanos;
   private final Consumer<T> onEnd;
 
-  Leases(Loop loop, long lifeNanos) {
-    this(loop, lifeNanos, _ -> {});
-  }
-
   public Leases(Loop loop, long lifeNanos, Consumer<T> onEnd) {
     this.onEnd = onEnd;
     this.loop = loop;

@@ -34,7 +34,8 @@ class ReadersTest {
       }
       for (int i = 0; i < 4; i++) {
         List<NodeId> three = nodes.subList(3 * i, 3 * i + 3);
-        draft.addLayer(draft.addDataset("d" + i), Tile.Stage.FIRST, List.of(Box.ALL), () -> three);
+        draft.addLayer(
+            draft.addDataset("d" + i, 0, 0), Tile.Stage.FIRST, List.of(Box.ALL), () -> three);
       }
     });
   }

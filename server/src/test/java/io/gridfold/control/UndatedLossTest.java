@@ -26,7 +26,7 @@ class UndatedLossTest {
     var node = new NodeId("a");
     leader.commit(draft -> {
       draft.addLayer(
-          draft.addDataset("d"), Tile.Stage.FIRST, List.of(Box.ALL), () -> List.of(node));
+          draft.addDataset("d", 0, 0), Tile.Stage.FIRST, List.of(Box.ALL), () -> List.of(node));
       draft.openStream(List.of(node));
     });
     var tiles = new BitSet();

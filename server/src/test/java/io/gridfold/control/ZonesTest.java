@@ -30,7 +30,7 @@ class ZonesTest {
       }
       for (int i = 0; i < 20; i++) {
         draft.addLayer(
-            draft.addDataset("d" + i),
+            draft.addDataset("d" + i, 0, 0),
             Tile.Stage.FIRST,
             List.of(Box.ALL),
             () -> ids("a1", "b1", "c1"));

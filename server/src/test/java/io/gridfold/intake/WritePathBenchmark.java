@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
 import io.gridfold.admission.Flow;
+import io.gridfold.api.Sending;
 import io.gridfold.input.Input;
 import io.gridfold.input.row.InputFormat;
 import io.gridfold.input.row.InputOptions;
@@ -17,6 +18,7 @@ import io.gridfold.ledger.map.Tiling;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
+import io.gridfold.reading.Tags;
 import io.gridfold.runtime.FileDisk;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -62,7 +64,16 @@ final class WritePathBenchmark {
     var flow = new Flow("d", Flow.Urgency.LIVE);
     var writes =
         parsed.stream()
-            .map(some -> new Write(flow, some, 0, 0, new CompletableFuture<>()))
+            .map(some ->
+                new Write(
+                    flow,
+                    Tags.NONE,
+                    "",
+                    some,
+                    Sending.after(0),
+                    0,
+                    new CompletableFuture<>(),
+                    Long.MAX_VALUE))
             .gather(Gatherers.windowFixed(requests))
             .toList();
     int batchRows = rows * requests;

@@ -69,10 +69,6 @@ public final class Draft {
     streams.put(stream.id(), stream.closed());
   }
 
-  public int addDataset(String name) {
-    return addDataset(name, 0, 0);
-  }
-
   public int addDataset(String name, long retentionMillis, long horizonMillis) {
 
     datasets.add(new Dataset(nextDataset, name, retentionMillis, horizonMillis, cut));

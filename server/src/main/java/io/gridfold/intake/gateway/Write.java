@@ -28,23 +28,6 @@ public record Write(
     long deadlineNanos,
     CompletableFuture<Written> done,
     long earliestCut) {
-  public Write(
-      Flow flow,
-      Rows rows,
-      long seenAdminCut,
-      long deadlineNanos,
-      CompletableFuture<Written> done) {
-    this(
-        flow,
-        Tags.NONE,
-        "",
-        rows,
-        Sending.after(seenAdminCut),
-        deadlineNanos,
-        done,
-        Long.MAX_VALUE);
-  }
-
   String dataset() {
     return flow.dataset();
   }

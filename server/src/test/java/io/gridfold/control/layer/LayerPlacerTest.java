@@ -58,7 +58,7 @@ class LayerPlacerTest {
     var coarse = placer().place(1 + otherStart, List.of(), Collections.nCopies(18, USUAL));
     leader.commit(draft ->
         draft.addLayer(
-            draft.addDataset("d"),
+            draft.addDataset("d", 0, 0),
             Tile.Stage.FIRST,
             IntStream.range(0, 18).mapToObj(i -> new Box(i, i + 1, 0, 1, 0, Box.FOREVER)).toList(),
             coarse.iterator()::next));

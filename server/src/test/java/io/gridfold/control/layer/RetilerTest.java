@@ -308,8 +308,8 @@ class RetilerTest {
     join(0, nodes, memoryMib);
     var places = Stream.generate(this::place).limit((long) tiles * FirstPlaces.FOR_A_TILE).toList();
     var placer = LayerPlacer.of(leader.context, leader.heartbeats);
-    leader.commit(
-        draft -> FirstLayers.add(draft, draft.addDataset("d"), Tile.Stage.FIRST, places, placer));
+    leader.commit(draft ->
+        FirstLayers.add(draft, draft.addDataset("d", 0, 0), Tile.Stage.FIRST, places, placer));
   }
 
   private Place place() {

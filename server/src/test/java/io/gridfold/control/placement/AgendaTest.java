@@ -27,7 +27,7 @@ class AgendaTest {
   AgendaTest() {
     leader.commit(draft -> {
       nodes.forEach(node -> draft.nodes.add(FakeLeader.node(node, node.name(), "")));
-      int dataset = draft.addDataset("cars");
+      int dataset = draft.addDataset("cars", 0, 0);
       for (int hour = 0; hour < TILES; hour++) {
         draft.addLayer(
             dataset,

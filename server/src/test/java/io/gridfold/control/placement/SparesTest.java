@@ -111,7 +111,10 @@ class SparesTest {
   private void runATile(long rowsPerSecond, int queryCoresEach) {
     leader.commit(draft ->
         draft.addLayer(
-            draft.addDataset("d"), Tile.Stage.FIRST, List.of(Box.ALL), () -> nodes.subList(0, 3)));
+            draft.addDataset("d", 0, 0),
+            Tile.Stage.FIRST,
+            List.of(Box.ALL),
+            () -> nodes.subList(0, 3)));
     var replicas = new ReplicaPolicy(leader.context, leader.heartbeats, leader.absences);
     for (long second = 1; second <= 60; second++) {
       leader.nowNanos += SECONDS;

@@ -30,7 +30,7 @@ class CoolingTilesTest {
     long closedMillis = (leader.nowNanos - minutesClosed * 60L * SECONDS) / MILLIS;
     leader.commit(draft -> {
       nodes.forEach(node -> draft.nodes.add(FakeLeader.node(node, node.name(), 13_312)));
-      int dataset = draft.addDataset("cars");
+      int dataset = draft.addDataset("cars", 0, 0);
       for (long until = closedMillis - 7; until <= closedMillis; until++) {
         List<Box> boxes = List.of(Box.ALL.during(until - 1, until));
         draft.addLayer(dataset, Tile.Stage.FIRST, boxes, () -> nodes.subList(0, 3));

@@ -18,7 +18,10 @@ class HorizonMovesTest {
     ClusterMap map = leader.context.map();
     leader.commit(draft ->
         draft.addLayer(
-            draft.addDataset("d"), Tile.Stage.FIRST, List.of(Box.ALL.during(0, 100)), List::of));
+            draft.addDataset("d", 0, 0),
+            Tile.Stage.FIRST,
+            List.of(Box.ALL.during(0, 100)),
+            List::of));
 
     leader.commit(draft ->
         new HorizonMoves(leader.context, leader.heartbeats, draft)

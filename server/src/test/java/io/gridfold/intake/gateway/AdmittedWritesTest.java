@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.admission.Flow;
 import io.gridfold.admission.WriteMemory;
+import io.gridfold.api.Sending;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.gateway.AdmittedWrites.Room;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -88,6 +90,14 @@ class AdmittedWritesTest {
     while (rows.size() < count) {
       rows.add("car", 0, 0, 0, rows.size());
     }
-    return new Write(flow, rows.build(), 0, REQUEST_NANOS, new CompletableFuture<>());
+    return new Write(
+        flow,
+        Tags.NONE,
+        "",
+        rows.build(),
+        Sending.after(0),
+        REQUEST_NANOS,
+        new CompletableFuture<>(),
+        Long.MAX_VALUE);
   }
 }

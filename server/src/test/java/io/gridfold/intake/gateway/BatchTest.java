@@ -3,6 +3,7 @@ package io.gridfold.intake.gateway;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.gridfold.admission.Flow;
+import io.gridfold.api.Sending;
 import io.gridfold.intake.Chunk;
 import io.gridfold.ledger.map.Erasures;
 import io.gridfold.ledger.map.Shape;
@@ -11,6 +12,7 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.RowsCodec;
+import io.gridfold.reading.Tags;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +31,16 @@ class BatchTest {
     for (int row = 0; row < size; row++) {
       rows.add("car-" + row, row, 0, 0, row);
     }
-    var write = new Write(FLOW, rows.build(), 0, 0, new CompletableFuture<>());
+    var write =
+        new Write(
+            FLOW,
+            Tags.NONE,
+            "",
+            rows.build(),
+            Sending.after(0),
+            0,
+            new CompletableFuture<>(),
+            Long.MAX_VALUE);
     var tiling = new Tiling(List.of(new Shape(1, 7, 1, Box.ALL)));
     Chunk chunk = Batch.of(7, List.of(write), tiling, Erasures.NONE, 2, false).requests();
 
@@ -54,7 +65,16 @@ class BatchTest {
         rows.add("car", row, 0, tile, rows.size());
       }
     }
-    var write = new Write(FLOW, rows.build(), 0, 0, new CompletableFuture<>());
+    var write =
+        new Write(
+            FLOW,
+            Tags.NONE,
+            "",
+            rows.build(),
+            Sending.after(0),
+            0,
+            new CompletableFuture<>(),
+            Long.MAX_VALUE);
     List<Rows> parts =
         decode(
             Batch.of(7, List.of(write), new Tiling(shapes), Erasures.NONE, 0, false).requests(), 1);

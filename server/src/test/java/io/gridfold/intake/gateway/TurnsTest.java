@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.admission.Flow;
 import io.gridfold.admission.Flow.Urgency;
+import io.gridfold.api.Sending;
 import io.gridfold.api.Service.Written;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Tags;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -168,6 +170,14 @@ class TurnsTest {
     builder.add("car", START_MILLIS - 1_000 * secondsOld, 0, 0, 0);
     Rows rows = builder.build();
     Flow flow = fronts.flowOf(dataset, rows, START_MILLIS + millis, millis * MILLIS);
-    return new Write(flow, rows, 0, Long.MAX_VALUE, new CompletableFuture<>());
+    return new Write(
+        flow,
+        Tags.NONE,
+        "",
+        rows,
+        Sending.after(0),
+        Long.MAX_VALUE,
+        new CompletableFuture<>(),
+        Long.MAX_VALUE);
   }
 }
