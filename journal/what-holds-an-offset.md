@@ -43,7 +43,7 @@ A schema that lacks the position too may be another kind of event, or may have r
 | Warn | That was 0.6.0. The zeros were stored, and no later run can correct them |
 | Wait for a first value in each run, as `import` does | No. An ingest that restarts at night, when all buses stand still, would store nothing until morning, and one that runs from a timer would fail |
 | Trust any group that has got past a record | No. The name may have been changed since |
-| **Wait once, and put a digest of the names into the offsets** | Yes. Other members learn of it from there too |
+| **Wait once, and put a digest of the names into the offsets** | Yes. Other members learn of it from there too, [name by name](bugs/members-with-one-value-each-never-commit.md) |
 
 A field that is there to be empty counts as a match: a schema's, a column, or a key that holds null. Under `zero` the waiting records are held in memory, up to an eighth of the heap; under `skip` they are stored, and only the commit waits.
 
@@ -57,11 +57,13 @@ A producer of JSON may rename or wrap its values after they have worked. Three r
 | Keep a record that has none of the keys. Nulls are no lull | A wrapper with a `time` of its own got past. 150 parked cars failed a run that 0.6.0 passes |
 | Let under 100 records pass in a group that remembers no names | A timer's short runs committed a misspelt name |
 
-**The mistake was the same each time.** How many records lack a value says nothing of why, so each count had a sound feed on one side and a loss on the other. One rule now replaces them all, and looks only at the record and the names:
+**The mistake was the same each time.** How many records lack a value says nothing of why, so each count had a sound feed on one side and a loss on the other. One rule now replaces these, and looks only at the record and the names:
 
 > A value is missing only if its name has matched in this topic, and its record is a report: it has the value's empty field, or else a sensor, a time and a position.
 
-Until the name has matched, nothing is committed, from the first record on. A record that is no report is a dead letter, which neither stops the feed nor loses anything. That is how records of Avro were judged already, so the formats now agree. `BadRecordRatio` no longer knows of lulls.
+Until the name has matched, nothing is committed, from the first record on. A record that is no report is a dead letter, which neither stops the feed nor loses anything. That is how records of Avro were judged already, so the formats now agree.
+
+**One count stays, which is 0.6.0's own.** A run that has met 100 records with absent values, and no value yet, commits nothing. I first removed it too, since the test of the lull, a second run wholly within one, was listed as a regression. I did not run that test on 0.6.0, which fails it: the real regression was a lull *after* values in one run. An independent test then showed that 0.6.0 holds back a renamed value in just that second run, where I now lost it with the status 0. Asking each run for a value from its first record would need no count, but would fail short runs at night that 0.6.0 passes.
 
 | further option | verdict |
 | --- | --- |
@@ -70,7 +72,7 @@ Until the name has matched, nothing is committed, from the first record on. A re
 | Keep those with a key that has never stood beside a value | No. It needs each topic's keys in the offsets, and still copies a topic whose messages each carry one signal |
 | Let a group of 0.6.0 vouch for its names | No. It does not know them. Runs under `fail` now leave a proof too, so only an upgrade pays: one wait for one value |
 
-**Cost.** Events of another kind that share a key with the reports, such as the sensor, now become dead letters too, until `--may-lack` names every dataset. A wholly wrapped feed is kept record by record, where it was held up.
+**Cost.** Events of another kind that share a key with the reports, such as the sensor, now become dead letters too, until `--may-lack` names every dataset. A feed that becomes wrapped amid a run is kept record by record, where it was held up.
 
 ## What cannot be told apart
 
@@ -78,4 +80,4 @@ Take a topic whose messages are `{"sensor", "time", "lat", "lon", "soc"}`, and a
 
 Now take an update that renames `soc`, car by car. Its topic has the same bytes, but for the new key's spelling. Whatever keeps or holds the second does that to the first. The count of lulls, or a memory of the keys that are new since the last value, catches only a renaming by all producers at once. The count did so at the price of every feed's first night, and never for one value of a list or under `zero`.
 
-So a value that is renamed in JSON or line protocol, or moved deeper while the other keys stay, shows only in the counts. Kafka still has those records, and a new group with the new name reads them. `KafkaKnownIssuesIT.aValueThatIsRenamedInJsonIsStoredOrKept` shows it. A schema rules it out.
+So a value that is renamed in JSON or line protocol, or moved deeper while the other keys stay, shows only in the counts once the run has had a value, as in 0.6.0. So does a wrapped row in a record that also has a sound one. Kafka still has those records, and a new group with the new name reads them. `KafkaKnownIssuesIT.aValueThatIsRenamedAmidARunIsStoredOrKept` shows it. A schema rules it out.

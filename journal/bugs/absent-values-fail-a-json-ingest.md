@@ -6,8 +6,8 @@
 
 **Cause.** Such a lull looks just like a value that has been renamed, which 0.6.0 commits unstored. A key that is there and null tells them apart, and an absent one does not.
 
-**Fix.** Lulls are no longer counted. See [the decision](../what-holds-an-offset.md#records-with-no-value).
+**Fix.** A lull after a value is no longer counted. A run that lies wholly within one still waits, as in 0.6.0. See [the decision](../what-holds-an-offset.md#records-with-no-value).
 
-**Cost.** A value that is renamed amid a feed of JSON is committed unstored again, as in 0.6.0. [Nothing tells the two apart](../what-holds-an-offset.md#what-cannot-be-told-apart).
+**Cost.** A value that is renamed amid a run is committed unstored again, as in 0.6.0. [Nothing tells the two apart](../what-holds-an-offset.md#what-cannot-be-told-apart).
 
 **Test.** `KafkaMissingValuesIT.aLullOfAbsentValuesIsCommitted`.

@@ -42,7 +42,7 @@ final class ImportSender {
       if (!known.exists()) {
         // It goes alone, so that all later batches can name the dataset that it makes.
         uploader.send(dataset, tags, rows, known.addTo(type));
-        uploader.await();
+        uploader.awaitAmidBatch();
         if (uploader.cut(dataset) > 0) {
           target.refreshOnceMadeBy(uploader.cut(dataset));
         }

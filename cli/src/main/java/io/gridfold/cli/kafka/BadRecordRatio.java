@@ -5,9 +5,9 @@ import java.io.IOException;
 
 /**
  * Tells a run with the wrong options from one that meets some bad records. While nine records in
- * ten are bad, or every reading has expired, as with a wrong unit of time, the run commits nothing,
- * so a corrected run reads them again. That goes for the whole run, and for a long stretch of its
- * latest records. One thread uses it.
+ * ten are bad, or none has had a value, or every reading has expired, as with a wrong unit of time,
+ * the run commits nothing, so a corrected run reads them again. That goes for the whole run, and
+ * for a long stretch of its latest records. One thread uses it.
  */
 final class BadRecordRatio {
   /** Fewer do not hold up a group that has worked before. */
@@ -23,6 +23,7 @@ final class BadRecordRatio {
   private long bad;
   private long expired;
   private long valueless;
+  private boolean hasAbsent;
   private String firstCause = "";
 
   /** The latest records, as far back as nine in ten of them are bad. */
@@ -39,7 +40,6 @@ final class BadRecordRatio {
   }
 
   void good() {
-    vouchForValueless();
     good++;
     liveExpired = 0;
     thinOutStretch();
@@ -51,21 +51,20 @@ final class BadRecordRatio {
    * @param isLive whether it was sent during this run, and so is no part of a backlog
    */
   void expired(boolean isLive) {
-    vouchForValueless();
     expired++;
     liveExpired += isLive ? 1 : 0;
     thinOutStretch();
   }
 
   /**
-   * Counts a record that {@code missing=skip} has passed over. Once some record has had a value, it
-   * is as sound as that one.
+   * Counts a record that {@code missing=skip} has passed over.
+   *
+   * @param isAbsent whether it lacks even an empty field for a value that the feed should have
    */
-  void valueless() {
+  void valueless(boolean isAbsent) {
     valueless++;
-    if (!hasHadNoValue()) {
-      thinOutStretch();
-    }
+    hasAbsent |= isAbsent;
+    thinOutStretch();
   }
 
   boolean keepsGoing() {
@@ -75,11 +74,6 @@ final class BadRecordRatio {
   void bad(String cause) {
     firstCause = bad++ == 0 ? cause : firstCause;
     causeOfStretch = badInStretch++ == 0 ? cause : causeOfStretch;
-  }
-
-  /** The first value shows that the records without one were sound. */
-  private void vouchForValueless() {
-    othersInStretch += hasHadNoValue() ? valueless : 0;
   }
 
   private void thinOutStretch() {
@@ -93,6 +87,7 @@ final class BadRecordRatio {
     int least = groupHasRead ? FEW : 1;
     return !keepsGoing
         && (hasTurnedBad()
+            || mayBeRenamed()
             || hasTurnedExpired()
             || (isMostlyBad() ? bad >= least : good == 0 && expired >= least));
   }
@@ -116,6 +111,14 @@ final class BadRecordRatio {
     if (hasTurnedBad()) {
       return failure(badInStretch, othersInStretch, causeOfStretch);
     }
+    if (mayBeRenamed() && !isMostlyBad()) {
+      return new IOException(
+          ("stopped without committing, since none of %s had a value. Correct --value and run it"
+                  + " again, or name every dataset in --may-lack if they have none%s")
+              .formatted(
+                  Progress.count(valueless, "record"),
+                  bad == 0 ? "" : ". Others were bad: " + firstCause));
+    }
     if (!isMostlyBad()) {
       return new IOException(
           ("stopped without committing, since the readings of %s are all past the dataset's retention."
@@ -123,7 +126,7 @@ final class BadRecordRatio {
                   + " they are that old")
               .formatted(Progress.count(hasTurnedExpired() ? liveExpired : expired, "record")));
     }
-    return failure(bad, hasHadNoValue() ? 0 : good + valueless, firstCause);
+    return failure(bad, good + valueless, firstCause);
   }
 
   private static IOException failure(long bad, long good, String firstCause) {
@@ -144,8 +147,9 @@ final class BadRecordRatio {
     return !isMostlyBad();
   }
 
-  private boolean hasHadNoValue() {
-    return good + expired == 0;
+  /** A name that worked in an earlier run may have been changed since. Waiting loses nothing. */
+  private boolean mayBeRenamed() {
+    return good + expired == 0 && hasAbsent && valueless >= ENOUGH_WHEN_IDLE;
   }
 
   private boolean hasTurnedExpired() {
@@ -157,6 +161,6 @@ final class BadRecordRatio {
   }
 
   private boolean isMostlyBad() {
-    return hasHadNoValue() || bad >= 9 * (good + expired + valueless);
+    return bad >= 9 * (good + expired + valueless);
   }
 }

@@ -42,6 +42,7 @@ final class Offsets implements ConsumerRebalanceListener {
   private final Map<TopicPartition, Position> lastCommitted = new HashMap<>();
   private final Map<TopicPartition, Position> lostWhileUncommitted = new HashMap<>();
   private boolean joined;
+  private int publishedMatches;
   private long nextPlacingNanos = System.nanoTime();
 
   Offsets(
@@ -230,6 +231,19 @@ final class Offsets implements ConsumerRebalanceListener {
     if (!uncommitted.isEmpty() && group.commit(consumer, uncommitted)) {
       lastCommitted.putAll(uncommitted);
       uncommitted.clear();
+    }
+  }
+
+  /**
+   * Commits its offsets where they stand, once for each count of names that have matched, so that
+   * their marks tell the other members. Each of them may meet only some of a list's values.
+   */
+  void publish(int matches) {
+    if (matches > publishedMatches && isPlaced() && !positions.isEmpty()) {
+      var standing = new HashMap<>(lastCommitted);
+      standing.keySet().retainAll(positions.keySet());
+      starts.gaps().tell();
+      publishedMatches = group.commit(consumer, standing) ? matches : publishedMatches;
     }
   }
 

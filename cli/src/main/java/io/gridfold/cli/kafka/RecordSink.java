@@ -205,7 +205,7 @@ final class RecordSink {
     }
     boolean isUnread = false;
     if (badRows == 0 && goodRows == 0 && parsed.goodRows() > 0) {
-      badRatio.valueless();
+      badRatio.valueless(seen.lacksField(parsed));
       isUnread =
           !reader.isEmptyReport(parsed) && store.form().mayLack().size() < parsed.shares().size();
     }

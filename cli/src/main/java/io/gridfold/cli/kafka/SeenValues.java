@@ -7,6 +7,7 @@ import io.gridfold.input.row.InputOptions;
 import io.gridfold.input.row.Missing;
 import io.gridfold.input.row.Parsed;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -24,17 +25,33 @@ import org.jspecify.annotations.Nullable;
  * thread uses it.
  */
 final class SeenValues {
+  private static final int DIGEST_CHARS = 8;
+
   private final class Topic {
-    final BitSet unseen = (BitSet) awaited.clone();
+    final BitSet seen = new BitSet();
 
     /** Whether it has had a good record while some value was unseen. */
     boolean hasRecords;
 
-    boolean hasHadValue;
+    boolean hasSeenAll() {
+      for (int at = awaited.nextSetBit(0); at >= 0; at = awaited.nextSetBit(at + 1)) {
+        if (!seen.get(at)) {
+          return false;
+        }
+      }
+      return true;
+    }
 
     /** Under {@code skip} each topic may feed only some of the datasets. */
     IntStream doubted() {
-      return unseen.stream().filter(at -> storesZeros || !hasHadValue || !seenInAny.get(at));
+      BitSet known = storesZeros || seen.isEmpty() ? seen : seenInAny;
+      return awaited.stream().filter(at -> !known.get(at));
+    }
+
+    void match(int dataset) {
+      matches += seen.get(dataset) ? 0 : 1;
+      seen.set(dataset);
+      seenInAny.set(dataset);
     }
 
     boolean isDoubted() {
@@ -44,27 +61,26 @@ final class SeenValues {
 
   final boolean storesZeros;
   private final List<String> datasets;
-  private final @Nullable String digest;
+
+  /** Each stands for one dataset's name and rule in the marks of the offsets. */
+  private final List<String> digests = new ArrayList<>();
+
   private final BitSet awaited = new BitSet();
   private final BitSet seenInAny = new BitSet();
   private final Map<String, Topic> topics = new HashMap<>();
+  private int matches;
 
   /** It does not wait for the values of the datasets that a feed may lack. */
   SeenValues(InputOptions options, Set<String> mayLack) {
     datasets = options.all().stream().map(own -> own.dataset).toList();
     storesZeros = options.missing == Missing.ZERO;
-    // Under skip a topic is proven though it lacks some values, which would become zeros.
-    var names = new StringBuilder(storesZeros + " " + options.rows);
     for (int at = 0; at < datasets.size(); at++) {
-      if (options.constantE6 == null && !mayLack.contains(datasets.get(at))) {
-        awaited.set(at);
-        names.append('\n').append(at).append(options.all().get(at).names.wanted(Field.VALUE));
-      }
+      awaited.set(at, options.constantE6 == null && !mayLack.contains(datasets.get(at)));
+      String name = options.all().get(at).names.wanted(Field.VALUE);
+      String terms = storesZeros + " " + options.rows + "\n" + at + " " + name;
+      digests.add(
+          UUID.nameUUIDFromBytes(terms.getBytes(UTF_8)).toString().substring(0, DIGEST_CHARS));
     }
-    digest =
-        awaited.isEmpty()
-            ? null
-            : UUID.nameUUIDFromBytes(names.toString().getBytes(UTF_8)).toString().substring(24);
   }
 
   private Topic topic(String name) {
@@ -73,35 +89,48 @@ final class SeenValues {
 
   void add(String topicName, Parsed record) {
     Topic topic = topic(topicName);
-    if (topic.unseen.isEmpty()) {
+    if (topic.hasSeenAll()) {
       return;
     }
     topic.hasRecords |= record.goodRows() > 0;
     for (int at = 0; at < datasets.size(); at++) {
       if (record.shares().get(at).values() > 0 || (record.valueFields() & (1 << at)) != 0) {
-        topic.unseen.clear(at);
-        topic.hasHadValue = true;
-        seenInAny.set(at);
+        topic.match(at);
       }
     }
   }
 
-  /** Stands for the names in the marks of a topic's offsets, once none is in doubt. */
+  /** Whether a record with no value has not even an empty field for one that is awaited. */
+  boolean lacksField(Parsed record) {
+    return awaited.stream().anyMatch(at -> (record.valueFields() & (1 << at)) == 0);
+  }
+
+  /** Stands for the names that have matched in a topic, if any has. */
   @Nullable String proof(String topic) {
-    return topic(topic).isDoubted() ? null : digest;
+    BitSet seen = topic(topic).seen;
+    return seen.isEmpty()
+        ? null
+        : seen.stream().mapToObj(digests::get).collect(Collectors.joining());
   }
 
   /** Takes the {@link #proof} of this run or another, which may have had other names. */
   void trust(String topic, String proof) {
-    if (proof.equals(digest)) {
-      topic(topic).unseen.clear();
-      seenInAny.or(awaited);
+    for (int from = 0; from + DIGEST_CHARS <= proof.length(); from += DIGEST_CHARS) {
+      int dataset = digests.indexOf(proof.substring(from, from + DIGEST_CHARS));
+      if (dataset >= 0) {
+        topic(topic).match(dataset);
+      }
     }
+  }
+
+  /** It grows with each name that matches in a topic. */
+  int matches() {
+    return matches;
   }
 
   /** Whether a topic's records must be looked at before they are stored. */
   boolean mayGiveFalseZeros(String topic) {
-    return storesZeros && !topic(topic).unseen.isEmpty();
+    return storesZeros && !topic(topic).hasSeenAll();
   }
 
   /** Whether any record has lacked a value which is still in doubt. */

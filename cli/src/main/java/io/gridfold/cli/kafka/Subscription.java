@@ -40,6 +40,7 @@ record Subscription(
   void follow(Consumer<byte[], byte[]> consumer, Offsets offsets)
       throws IOException, TopicMadeAgain {
     long reportNanos = System.nanoTime();
+    long busyNanos = reportNanos;
     var refresh = new Errand<GroupOffsets.Answer>(ROUTINE);
     var check = new Errand<Runnable>(ROUTINE);
     for (boolean last = false; !last; ) {
@@ -64,6 +65,10 @@ record Subscription(
       sink.flush();
       last |= stopping.getAsBoolean();
       boolean isNearlyAll = badRatio.isNearlyAll(group.hasRead());
+      if (!isNearlyAll && awaitsValue()) {
+        offsets.publish(sink.seen().matches());
+      }
+      busyNanos = idle ? busyNanos : System.nanoTime();
       if (!isNearlyAll && !awaitsValue()) {
         sink.keepBadRecords();
         // Members that run to the end wait for each other's commits.
@@ -74,7 +79,7 @@ record Subscription(
         last &= stopping.getAsBoolean() || offsets.isAllCommitted();
       } else if (isNearlyAll && (last || isSettled(idle && hasCaughtUp(consumer)))) {
         throw badRatio.failure();
-      } else if (!isNearlyAll && (last || (end != null && idle && isSpent(consumer)))) {
+      } else if (!isNearlyAll && (last || (end != null && idle && isSpent(consumer, busyNanos)))) {
         sink.keepBadRecords();
         throw sink.seen().failure();
       } else if (sink.unkeptBytes() > MAX_UNKEPT_BYTES) {
@@ -130,9 +135,15 @@ record Subscription(
     return patiently(() -> reached[0] = end.isReached(consumer)) && reached[0];
   }
 
-  /** Members that all waited for a value would never see each other's commits. */
-  private static boolean isSpent(Consumer<byte[], byte[]> consumer) {
-    return !consumer.assignment().isEmpty() && hasCaughtUp(consumer);
+  /**
+   * Another member may yet meet the value. But members that all waited for it would never see each
+   * other's commits, so none waits long.
+   */
+  private boolean isSpent(Consumer<byte[], byte[]> consumer, long busyNanos) {
+    return !consumer.assignment().isEmpty()
+        && hasCaughtUp(consumer)
+        && (consumer.assignment().containsAll(group.topicIds().keySet())
+            || System.nanoTime() - busyNanos > 2 * ROUTINE.toNanos());
   }
 
   /** An empty poll may as well come from a slow link or a broker that is away. */

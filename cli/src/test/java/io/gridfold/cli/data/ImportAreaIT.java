@@ -32,6 +32,19 @@ class ImportAreaIT {
     }
   }
 
+  @Test
+  void everyDatasetOfAListGetsTheRowsAboveIt(@TempDir Path dir) throws Exception {
+    try (var node = new SecuredNode(dir, "town write --area 13,52,14,53")) {
+      var command = Gridfold.command("import", "--dataset=first,town", "--value=value,value", "-");
+      command.command().addAll(node.options("town"));
+      Result refused = Gridfold.run(command, Samples.csv(0, 10) + STRAY);
+      assertEquals(1, refused.status());
+      assertTrue(refused.err().contains("outside this token's area"), refused.err());
+      var client = node.asAdmin(io.gridfold.client.Gridfold.at(List.of(node.url()))).build();
+      assertEquals(10, count(client));
+    }
+  }
+
   private static int count(io.gridfold.client.Gridfold client) {
     return client
         .request("GET", "/v1/datasets/town/aggregate", null)

@@ -37,17 +37,39 @@ class BadRecordRatioTest {
       } else if (record % 100 == 99) {
         ratio.bad("junk");
       } else {
-        ratio.valueless();
+        ratio.valueless(true);
       }
-      assertEquals(record >= 99 && record < 2000, ratio.isNearlyAll(false), "at " + record);
+      assertEquals(record > 100 && record < 2000, ratio.isNearlyAll(false), "at " + record);
     }
   }
 
   @Test
-  void aLullOfAnyLengthHoldsNothingUp() {
+  void aLullAfterAValueHoldsNothingUp() {
     add(100, 0);
-    IntStream.range(0, 100_000).forEach(_ -> ratio.valueless());
+    IntStream.range(0, 100_000).forEach(_ -> ratio.valueless(true));
     assertFalse(ratio.isNearlyAll(true) || ratio.mayBeTurning());
+  }
+
+  @Test
+  void aRunOfAbsentValuesAloneIsHeldUpUntilOneComes() {
+    for (int round = 0; round < 200; round++) {
+      IntStream.range(0, 100).forEach(_ -> ratio.valueless(true));
+      add(0, 1);
+    }
+    assertTrue(ratio.isNearlyAll(true));
+    assertFalse(ratio.isSettled(true));
+    assertTrue(ratio.failure().getMessage().contains("none of 20,000 records had a value"));
+    add(1, 0);
+    assertFalse(ratio.isNearlyAll(true));
+  }
+
+  @Test
+  void nullsOutweighSomeJunk() {
+    for (int round = 0; round < 200; round++) {
+      IntStream.range(0, 99).forEach(_ -> ratio.valueless(false));
+      add(0, 1);
+      assertFalse(ratio.isNearlyAll(false));
+    }
   }
 
   private void add(int good, int bad) {

@@ -76,7 +76,11 @@ abstract class KafkaFixture {
 
   /** Starts an ingest that goes on until it is stopped. */
   Process follow(String name, String... more) throws IOException {
-    running.add(Gridfold.start(ingest(live, name, more), dir.resolve(name + ".log")));
+    return follow(name, ingest(live, name, more));
+  }
+
+  Process follow(String name, ProcessBuilder ingest) throws IOException {
+    running.add(Gridfold.start(ingest, dir.resolve(name + ".log")));
     return running.getLast();
   }
 

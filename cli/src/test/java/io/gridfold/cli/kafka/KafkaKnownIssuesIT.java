@@ -16,10 +16,9 @@ import org.junit.jupiter.api.Test;
 /** Each is expected to fail, so it counts as skipped. It fails once its promise holds. */
 class KafkaKnownIssuesIT extends KafkaFixture {
   @Test
-  void aValueThatIsRenamedInJsonIsStoredOrKept() throws Exception {
+  void aValueThatIsRenamedAmidARunIsStoredOrKept() throws Exception {
     createTopic("renamed");
     send("renamed", 0, 10);
-    toEnd(live, "renamed", "--missing=skip").succeeded();
     send("renamed", records(200, n -> Samples.json(10 + n).replace("value", "kmh")));
     var _ = toEnd(live, "renamed", "--missing=skip");
     Path letters = dir.resolve("gridfold-renamed.rejected.ndjson");

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A value is missing only if its own field is there to be empty, or its name has matched. */
@@ -121,21 +122,52 @@ class KafkaMissingValuesIT extends KafkaFixture {
     createTopic("eased");
     send("eased", 0, 2);
     toEnd(live, "eased").succeeded();
-    send("eased", nCopies(150, json("heading", "90")));
+    send("eased", nCopies(50, json("heading", "90")));
     toEnd(live, "eased", "--missing=skip").succeeded();
-    assertEquals(152, committed(group("eased")));
+    assertEquals(52, committed(group("eased")));
   }
 
   @Test
   void aLullOfAbsentValuesIsCommitted() throws Exception {
     createTopic("lull");
     send("lull", 0, 500);
-    toEnd(live, "lull", "--missing=skip").succeeded();
     send("lull", records(150, n -> Samples.json(n).replaceFirst(",\"value\":\\d+", "")));
     toEnd(live, "lull", "--missing=skip").succeeded();
     Samples.assertHolds(500, live, 0, "lull");
     assertEquals(650, committed(group("lull")));
     assertFalse(Files.exists(dir.resolve("gridfold-lull.rejected.ndjson")));
+  }
+
+  @Test
+  void aRunThatMeetsOnlyARenamedValueCommitsNothing() throws Exception {
+    createTopic("renamed");
+    send("renamed", 0, 10);
+    toEnd(live, "renamed", "--missing=skip").succeeded();
+    send("renamed", records(200, n -> Samples.json(10 + n).replace("value", "kmh")));
+    assertFails("none of 200 records had a value", toEnd(live, "renamed", "--missing=skip"));
+    assertEquals(10, committed(group("renamed")));
+    toEnd(live, "renamed", "--missing=skip", "--value=kmh").succeeded();
+    Samples.assertHolds(210, live, 0, "renamed");
+  }
+
+  /** The records alternate between the two partitions, and so do their values. */
+  @Test
+  void membersThatEachMeetOneValueTellEachOther() throws Exception {
+    createTopic("rpm");
+    for (String member : List.of("first", "second")) {
+      ProcessBuilder ingest = ingest(live, "rpm");
+      ingest.command().replaceAll(word -> word.replace("dataset=rpm", "dataset=rpm,fuel"));
+      follow(member, ingest);
+    }
+    Gridfold.await(
+        "a partition for each",
+        () ->
+            Stream.of(log("first"), log("second"))
+                .allMatch(said -> said.matches("(?s).*partitions: \\[rpm-.]((?!partitions:).)*")));
+    send(
+        "rpm",
+        IntStream.range(0, 20).mapToObj(n -> json(n % 2 == 0 ? "rpm" : "fuel", "" + n)).toList());
+    Gridfold.await("the commits", () -> committed(group("rpm,fuel")) == 20);
   }
 
   @Test

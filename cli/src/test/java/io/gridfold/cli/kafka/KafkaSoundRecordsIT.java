@@ -142,7 +142,7 @@ class KafkaSoundRecordsIT extends KafkaFixture {
         Collections.nCopies(200, ("{\"payload\":" + Samples.json(10) + "}").getBytes(UTF_8)));
     Gridfold.await("its count", () -> log("wrapped").contains("from 210 records"));
     ingest.destroy();
-    ingest.waitFor();
+    assertEquals(143, ingest.waitFor());
     assertEquals(210, committed(group("wrapped")));
     assertEquals(200, Files.readAllLines(deadLetters("wrapped")).size());
   }

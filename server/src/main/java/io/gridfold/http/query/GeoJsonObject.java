@@ -18,7 +18,7 @@ final class GeoJsonObject {
   /** The {@code coordinates} at some depth: a position at 1, a line at 2, and lists above. */
   record Nest(int depth, long[] cornersE7, List<Nest> inner) {}
 
-  private static final Pattern NO_RADIUS = Pattern.compile("[0. ]*+");
+  private static final Pattern NO_RADIUS = Pattern.compile(" *+(-?[0.]++([eE][-+]?\\d++)?)? *+");
 
   String type = "";
   @Nullable String id;

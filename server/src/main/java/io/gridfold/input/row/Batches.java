@@ -218,7 +218,7 @@ public final class Batches {
         at ->
             new Parsed.Share(
                 rows[at].build(), zero ? 0 : missing[at], zero ? missing[at] : 0, quantities[at]));
-    int fields = hasColumns ? -1 : valueFields;
+    int fields = hasColumns && rows[0].size() + missing[0] > 0 ? -1 : valueFields;
     return new Parsed(
         List.of(shares),
         rejected,
