@@ -92,4 +92,4 @@ The seeded test found one fault before the change landed. A seal that failed on 
 - **Filters' and fingerprints' errors still read a file:** about 1 late row in 100 whose bin has left memory. Every late row does until its bins have their filter, and for as long as the hot index's heap is three quarters full.
 - **The collector takes as much as adding does,** since a late row passes through two tails, and it marks without pause. Marking only above 62% of the heap is no cure: late in two storms it took 3 and 9% of a node's CPU, against 9 and 8%.
 - **After a restart or a copy** each run is probed until it has earned its fingerprints, as it had to earn its filter.
-- **No mechanism went.** A node of 1g has room for the fingerprints of 3 million rows, and for the filters of 11. Locators serve loads in random order that are larger than any memory. So the server has about 950 lines more.
+- **No mechanism went.** A node of 1g has room for the fingerprints of 3 million rows, and for the filters of 11. Locators serve loads in random order that are larger than any memory. So the server has 1,100 lines more.
