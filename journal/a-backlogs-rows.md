@@ -74,6 +74,18 @@ On paper, one mutable index for all of a window's side rows scans about 200 µs 
 
 A punctual feed and one with 15 s of disorder scan the same rows as before, and give the same digests. The second takes 546 ns a row and 29 µs a query, from 550 and 28.
 
+## Feeds that fall behind
+
+`feed-sinks-after-a-stall.py` was cut down to one node of two cores, with its unordered client at 70% of the limit. This is one pair of runs, side by side, and the old build's load had one core where the new one's had two.
+
+| after a stall of 45 s | offered, million rows a second | stored in the last 40 s | behind after 70 s |
+| --- | --- | --- | --- |
+| before today's work on late rows | 0.99 | 0.89 | 52 s, and growing |
+| after it | 1.02 | 1.16 | 35 s, and shrinking |
+
+So it now recovers, but slowly, and a tenth to a quarter of its queries took over 200 ms meanwhile. The script itself, with three nodes, was not run, and stays among the known issues.
+The simulated `outage-after-a-flood/triggered` met every goal with seeds 1 to 6, and its second phase had a p99 of 15 to 25 ms. [Earlier builds](the-order-of-admission.md#a-wrong-guess-this-gives-no-margin-after-a-flood) reached 168 to 1,316. Its script on real nodes was not run either.
+
 ## What stands in the way
 
 **A late row still costs about 1.5 times a punctual one, for a target of 1.3.** On that node, 1.6 million further rows a second took 2.2 further cores in the storm, and 1.25 to 1.5 in order of time: 1,370 ns against 780 to 940.

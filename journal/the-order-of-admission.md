@@ -100,7 +100,7 @@ The likely cause is that it goes on serving the quickest senders, whose rows are
 
 ## What is left
 
-- Clients that scramble their order, such as `gridfold bench`, were not measured again. The prototype did not cure them.
+- Clients that scramble their order, such as `gridfold bench`, gain nothing from the order. [Cheaper late rows](a-backlogs-rows.md#feeds-that-fall-behind) let them recover slowly.
 - A sender whose rows are always some seconds old waits while the rear is between a band older and twice as old.
 - One sender with no backlog makes the others' backlog delayed, as before. That is ordered too, but gives way to queries sooner. This was not run on real nodes.
 - Each gateway has its own rear, so senders that each keep to one node can drift apart.
