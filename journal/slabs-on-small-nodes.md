@@ -35,7 +35,12 @@ The third row's parts were not timed apart. With C2, where the kernels matter le
 - **A row costs 45% more to store,** since it is folded and a segment's was not. That is about 0.3 cores at 1 x.
 
 Twelve tiles of 3,300 rows a second on one node, as in a cluster of three, had slabs before. They went from 3,662 to 1,087 µs, from 27.9 to 12.0 bytes, and from 3,117 to 1,996 ns a row. A node of 384m has 11.9 bytes, and searches that are 45% dearer than at 512m.
-Nodes of 1g to 8g get fuller bins too, and were not timed. Those of 13g are unchanged.
+Nodes of 1g to 8g get fuller bins too, and those of 13g have the bins that they had. These had twelve tiles, C2, vectors and five minutes stored:
+
+| before; after | µs a query | bytes a row | ns a row | the index's heap, MiB |
+| --- | --- | --- | --- | --- |
+| 1g, at 80,000 rows a second | 845; 214 | 29.1; 11.5 | 1,091; 634 | 19; 47 of 96 |
+| 4g, at 140,000 | 181; 98 | 15.4; 11.6 | 620; 524 | 53; 95 of 523 |
 
 ## What was not taken
 
@@ -72,11 +77,13 @@ A step to 3 x collapsed. A ramp of 45 s was carried, at a p99 of 131 with two mi
 **My mistake was the keeper.** With slabs, every replica counted as cold, so all of a tile's queries left the short path and went to one replica, however long its queue, and no hedge left it.
 The busiest took 1.3 cores on a machine whose host took 4.5 of eight, while the tile's other two replicas were idle. That rule spares large nodes' page caches.
 A node with under 32 MiB of room now loads nothing back and never counts as cold. On 15 nodes with two minutes stored, that took the queries on the short path from 13,300 to 19,300, and a search from 391 to 502 µs.
-**That it cures the tail is not shown here:** a run with one slow holder failed for its own script.
+With the busiest holder stopped for 150 ms in every 200, p99 was 161 ms and p99.9 291, against 225 and 791. The machine was busier in the second run, so **that it cures the tail is not shown here.**
 
 ## What stands in the way
 
 - **A cold start costs holders more.** Twenty nodes on six full cores, all of them holders, had 69% of their first 40 s of queries good in place of 85%, and the backlog went after 17 s and not 8. That is one pair. C1 took a quarter more, and folding 0.3 cores.
+- **Larger heads fill more of a small heap.** A lone node of 384m took a bulk load of 7 million rows, with ids that never repeat and 10 s of disorder. It had 38 full collections, which left up to 111 MiB of 162, where 0.6.0 had two, which left 61.
+  It loaded as fast, and did not run out. Kestrel's own feed had one in place of eight, and the process took 266 MiB. The likely cause is the builders' scratch arrays, which are held softly and in no account.
 - **A slab's first bin waits 4 s,** as on large nodes, so a new tile's first rows are searched in its head.
 - **Tiles are still sized by rows,** so 960 nodes hold nothing while a step to 3 x meets twelve tiles. More tiles sooner were not tried.
 - **Heat maps** are half of the search time when they are 0.5% of the queries. Their marking and adding are scalar.
