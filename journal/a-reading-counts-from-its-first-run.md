@@ -44,4 +44,3 @@ A run that finishes a created dataset with erasures needs a backup's catalog for
 
 - A backup carries a mark but no lifted erasure. If the run that finishes reads another repository or a file, it cannot learn them, and [loads the wrong readings again](bugs/carried-file-undoes-a-correction.md).
 - By reading: a run with a narrower `--from` that succeeds ends its own mark, and later runs then do not know how far it read.
-- A dataset that was whole before the others is not checked for its source's later erasures, as in any merge.

@@ -1,9 +1,8 @@
 package io.gridfold.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -53,12 +52,13 @@ final class VoucherPlace {
     boolean differs = false;
     try {
       String found = read(file);
-      if (found.startsWith(start)) {
-        differs = !found.equals(start + place);
-      } else {
-        Files.writeString(file, start + place, CREATE, TRUNCATE_EXISTING, SYNC);
+      differs = found.startsWith(start) && !found.equals(start + place);
+      if (!found.startsWith(start) || !Files.getLastModifiedTime(file).equals(STAMP)) {
+        // Only a file's owner may set its time, so the file is made anew.
+        Files.deleteIfExists(file);
+        Files.writeString(file, differs ? found : start + place, CREATE_NEW, SYNC);
+        Files.setLastModifiedTime(file, STAMP);
       }
-      Files.setLastModifiedTime(file, STAMP);
     } catch (IOException e) {
       LOG.warn(
           "Could not use {}, so a lost voucher will pass for a reboot: {}", file, e.toString());

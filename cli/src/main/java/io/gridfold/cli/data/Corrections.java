@@ -119,6 +119,11 @@ final class Corrections {
         .orElse(0);
   }
 
+  /** Call it before the run loads any reading. */
+  ErasedMeanwhile meanwhile() {
+    return new ErasedMeanwhile(client, saved, states);
+  }
+
   /** Whether a dataset has lifted an erasure amid the restore, which only the marks show. */
   boolean needsMarks() {
     return reach.plan().datasets().stream()
@@ -272,7 +277,7 @@ final class Corrections {
   /** Fails before a run adds to an unfinished restore whose source has erased or lifted since. */
   void requireFollowed() {
     for (String dataset : reach.plan().datasets()) {
-      if (marksOf(dataset).findAny().isPresent()) {
+      if (listing.ids().containsKey(dataset) && !earlierRuns(dataset).all().isEmpty()) {
         requireErased(dataset);
         requireLifted(dataset);
       }
@@ -283,7 +288,11 @@ final class Corrections {
     boolean getsStanding = RestoreMarks.haveCreated(reach.ownMarks(dataset, listing));
     Set<ErasureRule> declared =
         rulesOf(getsStanding ? notFollowed(dataset, saved.erasuresOf(dataset)) : List.of());
-    List<Erasure> late = notFollowed(dataset, reach.missedErasures(dataset, listing));
+    List<Erasure> since =
+        marksOf(dataset).findAny().isPresent()
+            ? reach.missedErasures(dataset, listing)
+            : reach.missedErasures(dataset, earlierRuns(dataset));
+    List<Erasure> late = notFollowed(dataset, since);
     List<Erasure> missed =
         notFollowedBy(inherited(dataset), dataset, late).stream()
             .filter(one -> !declared.contains(one.rule()))

@@ -10,11 +10,13 @@ import java.util.function.UnaryOperator;
 final class Packer {
   private final Uploader uploader;
   private final UnaryOperator<String> idOfDataset;
+  private final ErasedMeanwhile erased;
   private Tags tags = Tags.NONE;
   private String dataset = "";
   private RowsBuilder batch = new RowsBuilder(0);
 
-  Packer(Uploader uploader, UnaryOperator<String> idOfDataset) {
+  Packer(Uploader uploader, UnaryOperator<String> idOfDataset, ErasedMeanwhile erased) {
+    this.erased = erased;
     this.idOfDataset = idOfDataset;
     this.uploader = uploader;
   }
@@ -42,8 +44,9 @@ final class Packer {
   }
 
   private void send() {
-    uploader.send(
-        dataset, tags, batch.build(), StoredReadings.restoredInto(idOfDataset.apply(dataset)));
+    Rows rows = erased.others(dataset, batch.build());
+    uploader.countErased(batch.size() - rows.size());
+    uploader.send(dataset, tags, rows, StoredReadings.restoredInto(idOfDataset.apply(dataset)));
     batch = new RowsBuilder(batch.size());
   }
 }

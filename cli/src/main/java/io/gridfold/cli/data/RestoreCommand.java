@@ -211,7 +211,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 .collect(Collectors.toSet());
         var erasures = new RestoredErasures(client, saved, corrections, made, created);
         plan.datasets().forEach(erasures::declare);
-        var packer = new Packer(uploader, made::id);
+        var packer = new Packer(uploader, made::id, corrections.meanwhile());
         marks.adopt(made);
         requireRetentions(missing, made);
         saved.load(packer, made, marks, corrections);

@@ -47,15 +47,25 @@ record RestoreReach(SavedReadings saved, RestorePlan plan, RestoreChoice choice)
    * may have loaded their matches.
    */
   List<Erasure> missedErasures(String dataset, Listing cluster) {
+    return ofChosenTimes(
+        ownMarks(dataset, cluster).bySource().keySet().stream()
+            .flatMap(source ->
+                Awaited.by(source).stream()
+                    .flatMap(one -> erasuresAfter(dataset, one))
+                    .filter(one -> one.cut() > RestoreMarks.lastErasureOf(source))));
+  }
+
+  /** The same for a dataset whose marks have ended. */
+  List<Erasure> missedErasures(String dataset, RestoreRuns runs) {
+    return ofChosenTimes(
+        runs.all().stream()
+            .flatMap(run -> run.read().stream())
+            .flatMap(one -> erasuresAfter(dataset, one)));
+  }
+
+  private List<Erasure> ofChosenTimes(Stream<Erasure> erasures) {
     Box chosen = Box.ALL.during(choice.times().fromMillis(), choice.times().toMillis());
-    return ownMarks(dataset, cluster).bySource().keySet().stream()
-        .flatMap(source ->
-            Awaited.by(source).stream()
-                .flatMap(one -> erasuresAfter(dataset, one))
-                .filter(one -> one.cut() > RestoreMarks.lastErasureOf(source)))
-        .filter(one -> one.rule().overlaps(chosen))
-        .distinct()
-        .toList();
+    return erasures.filter(one -> one.rule().overlaps(chosen)).distinct().toList();
   }
 
   /**

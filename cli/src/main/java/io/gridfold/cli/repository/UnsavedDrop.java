@@ -37,15 +37,20 @@ public record UnsavedDrop(String dataset, Instant until, long rows, long savedRo
           && drop.rows() != 0
           && drop.untilMillis() > now.toEpochMilli() - keepMillis
           && state.withId(drop.dataset()) instanceof Service.DatasetInfo dataset) {
-        long saved =
-            last.series().stream()
-                .filter(series -> dataset.equals(state.sourceOf(series)))
-                .flatMapToLong(series ->
-                    series.objects().stream()
-                        .mapToLong(
-                            object -> rowsOf(repository, object, erased.in(series, object), drop)))
-                .sum();
-        if (saved != drop.rows()) {
+        long saved = 0;
+        // Of those that came before the horizon fell, the cluster may have dropped any before.
+        long sinceFall = 0;
+        for (Series series : last.series()) {
+          if (dataset.equals(state.sourceOf(series))) {
+            for (HourObject object : series.objects()) {
+              HourObject held = object.keptFrom(series.source().horizonMillis());
+              long rows = rowsOf(repository, held, erased.in(series, object), drop);
+              saved += rows;
+              sinceFall += object.lastFall() >= series.source().lastFall() ? rows : 0;
+            }
+          }
+        }
+        if (saved != drop.rows() && sinceFall != drop.rows()) {
           found.add(
               new UnsavedDrop(
                   dataset.name(), Instant.ofEpochMilli(drop.untilMillis()), drop.rows(), saved));

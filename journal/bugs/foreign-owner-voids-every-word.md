@@ -1,0 +1,11 @@
+# A lone node that did not own its files never took `ledger/trusted`
+
+**Found by** an independent test of [the fix for undated images](trusted-image-without-times-answers-alone.md), which had caused it. No release has it.
+
+**How it showed.** The node could write its folder only by its group, as on a volume with `fsGroup`. After a `cp -r`, each start deleted the operator's file and asked for it again.
+
+**Cause.** Only a file's owner may set its time, so `voucher-place` never got the time that shows it has stayed.
+
+**Fix.** The node makes that file anew, and so owns it.
+
+**Test.** `regressions/foreign-owner-voids-every-word.py`, which failed without the fix.
