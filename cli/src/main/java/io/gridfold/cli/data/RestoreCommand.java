@@ -197,7 +197,8 @@ public final class RestoreCommand implements Callable<Integer> {
         var corrections = new Corrections(client, reach, checked);
         corrections.requireFollowed();
         persist(() -> client.request("POST", plan.notice, null));
-        var marks = new RestoreMarks(client, reach, corrections);
+        boolean takesAll = series.isEmpty() && plan.datasets().size() > 1;
+        var marks = new RestoreMarks(client, reach, corrections, takesAll);
         marks.beginMerges(checked);
         missing.forEach(marks::beginNew);
         Listing made = list(client);

@@ -40,7 +40,7 @@ final class RestoreMarks {
   /** Follows the end in the source of the mark that created its dataset. */
   private static final String CREATED = "-new";
 
-  /** Follows that if the run took several datasets, and so all of its backup's. */
+  /** Follows that if the run took all of its backup's datasets, and they are several. */
   private static final String ALL = "-all";
 
   /** Follows those, with the cut of the last lifting in the run's datasets, if there was one. */
@@ -70,6 +70,7 @@ final class RestoreMarks {
   private final RestoreChoice choice;
   private final RestoreReach reach;
   private final Corrections corrections;
+  private final boolean takesAll;
   private final LoadedTimes loaded;
   private final Map<Mark, Periods> missing = new LinkedHashMap<>();
 
@@ -78,7 +79,8 @@ final class RestoreMarks {
 
   private Map<String, Long> horizons = Map.of();
 
-  RestoreMarks(Gridfold client, RestoreReach reach, Corrections corrections) {
+  RestoreMarks(Gridfold client, RestoreReach reach, Corrections corrections, boolean takesAll) {
+    this.takesAll = takesAll;
     this.client = client;
     this.reach = reach;
     this.corrections = corrections;
@@ -141,7 +143,7 @@ final class RestoreMarks {
     return choice.startWord()
         + choice.times().toMillis()
         + (creates ? CREATED : "")
-        + (plan.datasets().size() > 1 ? ALL : "")
+        + (takesAll ? ALL : "")
         + (lifting == 0 ? "" : LIFTED + lifting)
         + (last == 0 ? "" : ERASED + last)
         + sources.stream().map(one -> "," + one.word()).collect(Collectors.joining());
