@@ -10,6 +10,6 @@
 
 Adding the margin was the other way, and would be as wrong for other files: a buffer from a GIS, or a circle that a drawing tool has saved as a polygon, often keeps the `radius` that it already outlines. Where text has two meanings, Gridfold refuses it.
 
-**Cost.** A program that gives all its features one radius must spare the polygons. The map did just that, and no longer does. In a `GeometryCollection` with points or lines, the radius is still only theirs.
+**Cost.** A program that gives all its features one radius must spare the polygons. The map did just that, and no longer does. At first it still passed on a file's own, which failed two of its tests. It draws just what is counted, so it now leaves that out too. In a `GeometryCollection` with points or lines, the radius is still only theirs.
 
 **Test.** Two cases of `RegionQueryTest`'s refusals fail without the fix.

@@ -67,7 +67,8 @@ export async function readDistricts(file) {
     const { id, properties, geometry } = given;
     const where = properties?.where;
     const name = nameOf(properties?.[key]) || nameOf(id) || `Feature ${i + 1}`;
-    const radius = properties?.radius ?? (needsRadius(geometry) ? USUAL_RADIUS_METRES : null);
+    // A node refuses a polygon's radius. The map draws no margin, so it shows what is counted.
+    const radius = needsRadius(geometry) ? (properties?.radius ?? USUAL_RADIUS_METRES) : null;
     /** @type {GeoJSON.Feature} */
     const feature = { type: "Feature", properties: { radius, where }, geometry };
     return {
