@@ -94,5 +94,5 @@ With the busiest holder stopped for 150 ms in every 200, p99 was 161 ms and p99.
 - **That the compiler was the main cause.** The layout was a factor of four with either compiler.
 - **That the 5 ms mark needed moving.** With cheaper searches, large reads fell from 19 cores to 1.
 - **That the simulation needed no change.** Its scaled bins never get fuller, so its small nodes made slabs of ten rows a bin, and all 20 seeds of `smallNodesTakeNewTilesUnnoticed` collapsed. It now scales the fuller bins.
-  One seed then missed, at 273 ms, while side runs still had the price of a small node's full segments.
+  One seed then missed, at 273 ms, while side runs still had the price of a small node's full segments. That price was lowered for a while. An independent check found that all seeds pass at the old one once every replica searches, with a p99 of 174 at worst, so it stands.
 - **That a bin which closes early does no harm.** With ids that never repeat, fuller bins closed in mid-course, and the rest of their rows came late. Such a slab now ends, and the next has shorter bins.

@@ -10,6 +10,8 @@
 
 **Cost.** Two small requests a second, and a catalog for each change.
 
-**What is left,** by reading: a batch that is already on its way, and is held up from before the erasure until after its lifting, still goes in. So do half a second's batches after the lifting of an erasure that stood when the run began. Only the cluster could close that, by refusing a restore's write that names an older lifting.
+My first fix gave up a look after a minute, where writes wait for ten, so an outage of 80 s ended a restore (`regressions/outage-ends-a-restore.py`). Every step of a restore now waits for ten.
+
+**What is left** is in `known-issues/stalled-restore-undoes-a-correction.py`: a batch that is already on its way, and is held up from before the erasure until after its lifting, still goes in. By reading, so do half a second's batches after the lifting of an erasure that stood when the run began. Only the cluster could close that, by refusing a restore's write that names an older lifting.
 
 **Test.** `regressions/running-restore-undoes-a-correction.py`, which failed without the fix.

@@ -6,6 +6,6 @@
 
 **Cause.** Only datasets that still had a mark were checked for their source's later erasures.
 
-**Fix.** The others' first mark stands for such a dataset in that check too. It does not say which later erasures the first run had known, so the merge may ask for a needless one.
+**Fix.** The others' first mark stands for such a dataset in that check too. A mark names the last erasure that its run knew, now in any dataset. My first fix left that out, and another independent test found that a broken restore of an earlier backup could then not be finished.
 
-**Test.** `regressions/whole-dataset-mixes-its-sources-correction.py`, which failed without the fix.
+**Test.** `regressions/whole-dataset-mixes-its-sources-correction.py` and `earlier-backup-cannot-be-finished.py`, which failed without their fixes.

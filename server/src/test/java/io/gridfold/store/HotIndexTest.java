@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The hot index, through the store that it serves. */
 class HotIndexTest {
@@ -175,18 +175,21 @@ class HotIndexTest {
     assertTrue(half.rowsScanned() < half.count(0), "scanned " + half.rowsScanned());
   }
 
-  /** Its bins last a second, so at most one of these jumps comes just as a bin ends. */
+  /**
+   * Its bins last a second or more, so at most one of these jumps comes just as a bin ends. Bins of
+   * 1,024 rows get 64 times fuller, as a real node's do.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {8_000, 8_500})
-  void aFeedThatOutgrowsItsBinsGetsANewSlabAtOnce(int calmRows) {
-    start(Habit.NONE, 1_000, 4_000, PLENTY, FOR_EVER, 1);
+  @CsvSource({"8000, 1000, 150", "8500, 1000, 150", "8000, 1024, 9600", "8500, 1024, 9600"})
+  void aFeedThatOutgrowsItsBinsGetsANewSlabAtOnce(int calmRows, int binRows, int rowsAStep) {
+    start(Habit.NONE, binRows, 4_000, PLENTY, FOR_EVER, 1);
     add(calmRows);
     long splits = rig.counters.get("gridfold_cell_splits_total");
     for (int millis = 0; millis < 300; millis += 5) {
       long time = feed.nowMillis() + millis;
       rig.add(
           rig.random
-              .ints(150, 0, 100_000)
+              .ints(rowsAStep, 0, 100_000)
               .mapToObj(at -> new Reading("a", time, at, at, 0))
               .toList());
       rig.store.foldTail();
@@ -274,7 +277,7 @@ class HotIndexTest {
   @ParameterizedTest
   @EnumSource(names = {"SENT_AGAIN", "RESUMES"})
   void disorderThatNoHeadCouldHoldGoesToSideRunsAndTheFrontGoesOn(Habit habit) {
-    Totals recent = recentTotalsAmid(habit);
+    Totals recent = recentTotalsAmid(habit, 0);
     assertTrue(recent.rowsScanned() < recent.count(0) / 3, "scanned " + recent.rowsScanned());
     rig.verify();
   }
@@ -282,16 +285,17 @@ class HotIndexTest {
   @ParameterizedTest
   @EnumSource(names = {"SENT_AGAIN", "RESUMES"})
   void aSearchAmidDisorderScansATwentiethOfItsRows(Habit habit) {
-    Totals recent = recentTotalsAmid(habit);
+    Totals recent = recentTotalsAmid(habit, 10);
     assertTrue(recent.rowsScanned() < recent.count(0) / 20, "scanned " + recent.rowsScanned());
   }
 
-  private Totals recentTotalsAmid(Habit habit) {
+  /** Side runs get their slabs at a tick, so with none they are searched as they are. */
+  private Totals recentTotalsAmid(Habit habit, int ticks) {
     start(habit, 256, 50_000, PLENTY, FOR_EVER, 1);
     for (int i = 0; i < 200; i++) {
       add(1_000);
       rig.checkpoint();
-      for (int tick = 0; tick < 10; tick++) {
+      for (int tick = 0; tick < ticks; tick++) {
         rig.stores.tick();
         rig.settle();
       }
@@ -314,10 +318,11 @@ class HotIndexTest {
     rig.verify();
   }
 
-  /** The backlog has twenty times the rows of the feed. */
-  @Test
-  void aBacklogNeitherFillsTheHeadNorEndsTheSlab() {
-    start(Habit.NONE, 1_000, 40, PLENTY, FOR_EVER, 1);
+  /** The backlog has twenty times the rows of the feed. The head may grow by one bin. */
+  @ParameterizedTest
+  @CsvSource({"1000, 1200", "1024, 4272"})
+  void aBacklogNeitherFillsTheHeadNorEndsTheSlab(int binRows, int mostGrowth) {
+    start(Habit.NONE, binRows, 40, PLENTY, FOR_EVER, 1);
     add(40_000);
     long calm = hot().headRows();
     long held = hot().rows();
@@ -329,7 +334,7 @@ class HotIndexTest {
               .mapToObj(time -> new Reading("b", time, rig.random.nextInt(100_000), 1, 0))
               .toList());
       add(50);
-      assertTrue(hot().headRows() < calm + 1_200);
+      assertTrue(hot().headRows() < calm + mostGrowth);
     }
     assertEquals(slabs, hot().slabs().size());
     assertTrue(hot().rows() > held + 4_800 && hot().rows() <= held + 5_000);

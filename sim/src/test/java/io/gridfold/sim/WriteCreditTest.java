@@ -346,8 +346,8 @@ class WriteCreditTest {
   }
 
   /**
-   * It spans the first checkpoint, which stops every disk for seconds. About one seed in ten fails,
-   * and any change of timing picks other ones.
+   * It spans the first checkpoint, which stops every disk for seconds. About three seeds in four
+   * fail, and any change of timing picks other ones.
    */
   @Test
   @ExpectedToFail("writes are left in doubt")

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -59,6 +60,9 @@ final class Corrections {
   /** The first run that it finishes, of those that took all datasets. */
   private final @Nullable Run first;
 
+  /** The last erasure of the source that this first run knew. */
+  private final long knownAtFirst;
+
   private final Gridfold client;
   private final RestoreReach reach;
   private final SavedReadings saved;
@@ -79,13 +83,16 @@ final class Corrections {
           dataset, exists ? RestoreCommand.persist(() -> client.erasures(dataset)) : List.of());
     }
     lastLifting = states.keySet().stream().mapToLong(this::lastLifting).max().orElse(0);
-    first =
+    Optional<String> firstMark =
         states.keySet().stream()
             .flatMap(this::marksOf)
             .filter(one -> RestoreMarks.tookAll(one) && !RestoreMarks.isCarried(one))
-            .map(Corrections::runOf)
-            .min(Comparator.comparingLong(Run::lifting).thenComparingLong(Run::cut))
-            .orElse(null);
+            .min(
+                Comparator.comparing(
+                    Corrections::runOf,
+                    Comparator.comparingLong(Run::lifting).thenComparingLong(Run::cut)));
+    first = firstMark.map(Corrections::runOf).orElse(null);
+    knownAtFirst = firstMark.map(RestoreMarks::lastErasureOf).orElse(0L);
   }
 
   /**
@@ -120,8 +127,8 @@ final class Corrections {
   }
 
   /** Call it before the run loads any reading. */
-  ErasedMeanwhile meanwhile() {
-    return new ErasedMeanwhile(client, saved, states);
+  ErasedMeanwhile meanwhile(Uploader uploader) {
+    return new ErasedMeanwhile(uploader, saved, states);
   }
 
   /** Whether a dataset has lifted an erasure amid the restore, which only the marks show. */
@@ -291,7 +298,7 @@ final class Corrections {
     List<Erasure> since =
         marksOf(dataset).findAny().isPresent()
             ? reach.missedErasures(dataset, listing)
-            : reach.missedErasures(dataset, earlierRuns(dataset));
+            : reach.missedErasures(dataset, earlierRuns(dataset), knownAtFirst);
     List<Erasure> late = notFollowed(dataset, since);
     List<Erasure> missed =
         notFollowedBy(inherited(dataset), dataset, late).stream()

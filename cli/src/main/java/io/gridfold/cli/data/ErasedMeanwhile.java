@@ -2,7 +2,6 @@ package io.gridfold.cli.data;
 
 import io.gridfold.api.Erasure;
 import io.gridfold.client.ErasureState;
-import io.gridfold.client.Gridfold;
 import io.gridfold.reading.ErasureFilter;
 import io.gridfold.reading.Rows;
 import java.io.IOException;
@@ -25,13 +24,13 @@ final class ErasedMeanwhile {
 
   private record Seen(long atNanos, Set<String> ids, ErasureFilter filter) {}
 
-  private final Gridfold client;
+  private final Uploader uploader;
   private final SavedReadings saved;
   private final Map<String, List<ErasureState>> atStart;
   private final Map<String, Seen> seen = new HashMap<>();
 
-  ErasedMeanwhile(Gridfold client, SavedReadings saved, Map<String, List<ErasureState>> atStart) {
-    this.client = client;
+  ErasedMeanwhile(Uploader uploader, SavedReadings saved, Map<String, List<ErasureState>> atStart) {
+    this.uploader = uploader;
     this.saved = saved;
     this.atStart = Map.copyOf(atStart);
   }
@@ -46,7 +45,9 @@ final class ErasedMeanwhile {
       long atNanos = System.nanoTime();
       Set<String> ids = changedIds(dataset);
       ErasureFilter filter =
-          last != null && last.ids.equals(ids) ? last.filter : filterOf(dataset, ids);
+          last != null && last.ids.equals(ids)
+              ? last.filter
+              : uploader.ask(() -> filterOf(dataset, ids));
       last = new Seen(atNanos, ids, filter);
       seen.put(dataset, last);
     }
@@ -60,7 +61,7 @@ final class ErasedMeanwhile {
     atStart
         .getOrDefault(dataset, List.of())
         .forEach(one -> liftings.put(one.id(), one.liftedCut()));
-    return RestoreCommand.persist(() -> client.erasures(dataset)).stream()
+    return uploader.ask(() -> uploader.cluster().erasures(dataset)).stream()
         .filter(one -> liftings.getOrDefault(one.id(), -1L) != one.liftedCut())
         .map(ErasureState::id)
         .collect(Collectors.toSet());
@@ -72,7 +73,7 @@ final class ErasedMeanwhile {
     }
     try {
       return Erasure.filterOf(
-          RestoreCommand.catalogOf(client).erasures(dataset).stream()
+          RestoreCommand.catalogOf(uploader.cluster()).erasures(dataset).stream()
               .filter(one -> ids.contains(one.name()))
               .toList());
     } catch (IOException e) {

@@ -37,6 +37,8 @@ import picocli.CommandLine.Parameters;
     description = "Load a backup into a cluster of any size.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class RestoreCommand implements Callable<Integer> {
+  /** How long it waits for a cluster that has answered once. */
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   @Parameters(
       paramLabel = "BACKUP",
@@ -182,7 +184,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** Gives the datasets that still refuse some times. */
   private List<String> load(SavedReadings saved) throws IOException {
-    try (var uploader = Uploader.connect(cluster, parallel, Duration.ofMinutes(10))) {
+    try (var uploader = Uploader.connect(cluster, parallel, PATIENCE)) {
       Gridfold client = uploader.cluster();
       Listing before = Listing.of(client);
       RestorePlan plan = plan(saved, before.retentions());
@@ -212,7 +214,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 .collect(Collectors.toSet());
         var erasures = new RestoredErasures(client, saved, corrections, made, created);
         plan.datasets().forEach(erasures::declare);
-        var packer = new Packer(uploader, made::id, corrections.meanwhile());
+        var packer = new Packer(uploader, made::id, corrections.meanwhile(uploader));
         marks.adopt(made);
         requireRetentions(missing, made);
         saved.load(packer, made, marks, corrections);
@@ -284,6 +286,6 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   static <T> T persist(Supplier<T> step) {
-    return Persistence.within(Duration.ofMinutes(1), _ -> {}, step);
+    return Persistence.within(PATIENCE, _ -> {}, step);
   }
 }

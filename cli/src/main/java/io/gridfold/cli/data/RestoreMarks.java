@@ -53,7 +53,10 @@ final class RestoreMarks {
 
   private static final Pattern HOME = Pattern.compile(CARRIED + "([0-9a-f]+)");
 
-  /** Comes last, with the cut of the last erasure that it knew, if that is past its backup's. */
+  /**
+   * Comes last, with the cut of the last erasure that it knew in any dataset, if that is past its
+   * backup's.
+   */
   private static final String ERASED = "-e";
 
   private static final Pattern LAST_ERASURE = Pattern.compile(ERASED + "([0-9]{1,18}),");
@@ -71,6 +74,7 @@ final class RestoreMarks {
   private final RestoreReach reach;
   private final Corrections corrections;
   private final boolean takesAll;
+  private final long lastErasure;
   private final LoadedTimes loaded;
   private final Map<Mark, Periods> missing = new LinkedHashMap<>();
 
@@ -88,6 +92,14 @@ final class RestoreMarks {
     plan = reach.plan();
     choice = reach.choice();
     loaded = new LoadedTimes(client, saved);
+    lastErasure =
+        plan.datasets().stream()
+            .flatMap(dataset ->
+                reach.chosenSources(dataset).stream()
+                    .flatMap(one -> reach.erasuresAfter(dataset, one)))
+            .mapToLong(Erasure::cut)
+            .max()
+            .orElse(0);
   }
 
   /** Marks the datasets that exist, but not for the readings that they are proven to have had. */
@@ -133,19 +145,13 @@ final class RestoreMarks {
 
   private String source(String dataset, boolean creates) {
     List<Awaited> sources = reach.chosenSources(dataset);
-    long last =
-        sources.stream()
-            .flatMap(one -> reach.erasuresAfter(dataset, one))
-            .mapToLong(Erasure::cut)
-            .max()
-            .orElse(0);
     long lifting = corrections.lastLifting;
     return choice.startWord()
         + choice.times().toMillis()
         + (creates ? CREATED : "")
         + (takesAll ? ALL : "")
         + (lifting == 0 ? "" : LIFTED + lifting)
-        + (last == 0 ? "" : ERASED + last)
+        + (lastErasure == 0 ? "" : ERASED + lastErasure)
         + sources.stream().map(one -> "," + one.word()).collect(Collectors.joining());
   }
 

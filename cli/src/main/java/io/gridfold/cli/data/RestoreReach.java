@@ -56,11 +56,12 @@ record RestoreReach(SavedReadings saved, RestorePlan plan, RestoreChoice choice)
   }
 
   /** The same for a dataset whose marks have ended. */
-  List<Erasure> missedErasures(String dataset, RestoreRuns runs) {
+  List<Erasure> missedErasures(String dataset, RestoreRuns runs, long knownCut) {
     return ofChosenTimes(
         runs.all().stream()
             .flatMap(run -> run.read().stream())
-            .flatMap(one -> erasuresAfter(dataset, one)));
+            .flatMap(one -> erasuresAfter(dataset, one))
+            .filter(one -> one.cut() > knownCut));
   }
 
   private List<Erasure> ofChosenTimes(Stream<Erasure> erasures) {

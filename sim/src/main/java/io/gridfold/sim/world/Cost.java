@@ -33,7 +33,8 @@ public enum Cost {
   ROW_BUILT(196, Code.BUILDING, Per.ROW),
   ROW_SCANNED(1.3, Code.STORED_SEARCH, Per.ROW),
   HOT_PART_SEARCHED(45_000, Code.HOT_SEARCH, Per.EVENT),
-  /** Beside a hot index, segments hold only late rows. */
+  STORED_PART_SEARCHED(45_000, Code.STORED_SEARCH, Per.EVENT),
+  /** The same beside a hot index, where segments hold only late rows. */
   SIDE_PART_SEARCHED(20_000, Code.STORED_SEARCH, Per.EVENT);
 
   /** A sync also waits so long for the disk. */
@@ -93,7 +94,7 @@ public enum Cost {
     this.per = per;
   }
 
-  static Cost of(Work work) {
+  static Cost of(Work work, boolean smallNode) {
     return switch (work) {
       case ROW_ADDED -> ROW_ADDED;
       case ROW_FILTERED -> ROW_FILTERED;
@@ -104,7 +105,7 @@ public enum Cost {
       case ROW_BUILT -> ROW_BUILT;
       case ROW_SCANNED -> ROW_SCANNED;
       case HOT_PART_SEARCHED -> HOT_PART_SEARCHED;
-      case STORED_PART_SEARCHED -> SIDE_PART_SEARCHED;
+      case STORED_PART_SEARCHED -> smallNode ? STORED_PART_SEARCHED : SIDE_PART_SEARCHED;
     };
   }
 

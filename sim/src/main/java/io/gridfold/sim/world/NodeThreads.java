@@ -104,7 +104,7 @@ public final class NodeThreads {
   }
 
   Cost costOf(Work work) {
-    return Cost.of(work);
+    return Cost.of(work, hardware.spec.small());
   }
 
   void awaitSync() {
