@@ -8,7 +8,7 @@
 
 **Fix.** `ErasedMeanwhile` looks twice a second, just before a batch goes, and from then on leaves out what any new or newly lifted erasure matches. The summary counts those rows as erased. Failing the run would also have been right, but erasing a driver would then end every long restore.
 
-**Cost.** Two small requests a second, and a catalog for each change.
+**Cost.** Two small requests a second for a dataset, and a catalog for each change. The looks go one after another, so many small datasets on a slow link pay a round trip for each batch: 20 datasets of 72 small hours, 40 ms away, took 113 s where 0.6.0 took 32, in one run each. No request lists all datasets' erasures.
 
 My first fix gave up a look after a minute, where writes wait for ten, so an outage of 80 s ended a restore (`regressions/outage-ends-a-restore.py`). Every step of a restore now waits for ten.
 
