@@ -80,7 +80,7 @@ A punctual feed and one with 15 s of disorder scan the same rows as before, and 
 
 | after a stall of 45 s | offered, million rows a second | stored in the last 40 s | behind after 70 s |
 | --- | --- | --- | --- |
-| before today's work on late rows | 0.99 | 0.89 | 52 s, and growing |
+| before the work on late rows | 0.99 | 0.89 | 52 s, and growing |
 | after it | 1.02 | 1.16 | 35 s, and shrinking |
 
 So it now recovers, but slowly, and a tenth to a quarter of its queries took over 200 ms meanwhile. The script itself, with three nodes, was not run, and stays among the known issues.

@@ -82,15 +82,19 @@ Turns now end when a gateway is idle, and the seed passes. The weakness that it 
 ### With cheaper side rows
 
 They removed the second phase's misses and left the first's, and the test's seed then failed, at 241 ms.
+The later builds' runs [did not replay](bugs/simulation-does-not-replay.md), so each is a fresh draw.
 
-| build | seeds | first phase, ms | second | seeds that missed |
-| --- | --- | --- | --- | --- |
-| 8a6c7791, before them | 1 to 6 | 125, 133, 264 | 25, 310, 504 | 3 |
-| 9dea6102 | 1 to 3 | 152, 153, 480 | 28, 44, 53 | 1 |
-| bb057072, which only says later that it is ready | 1 to 3 | 86, 150, 208 | 27, 42, 44 | 1 |
-| that, and queries leave a line of 12 ms, for 30 | 1 to 6 | 111, 174, 221 | 24, 57, 143 | 2 |
+| build | runs | first phase, ms | those that missed it | second | those that missed it |
+| --- | --- | --- | --- | --- | --- |
+| 8a6c7791, before them | 6 | 125, 133, 264 | 1 | 25, 310, 504 | 3 |
+| about 749214ab | 3 | 152, 153, 480 | 1 | 28, 44, 53 | 0 |
+| bb057072 | 3 | 86, 150, 208 | 1 | 27, 42, 44 | 0 |
+| the same | 6 | 133, 183, 237 | 1 | 16, 42, 169 | 0 |
+| that, and queries leave a line of 12 ms, for 30 | 6 | 111, 174, 221 | 2 | 24, 57, 143 | 0 |
 
-So leaving sooner does not cure it, and the test had passed by chance. It is now expected to fail, and needs ten seeds to pass. A second test holds its seed to every other goal.
+So leaving sooner does not cure it. The test is now expected to fail, and needs ten seeds to pass. A second test holds its seed to every other goal, and this p99 to half a second.
+An independent check agreed that the bug was open already, and that the old pass was chance. It noted that so few runs **neither show nor exclude a small regression in the first phase,** and that a change of timing can still turn either test. The script on real nodes has not been run again.
+
 Not tried: an overloaded live flow that goes by the busiest of three replicas. That would let one slow node set the feed's pace.
 
 ## The end of a backlog, and the share out of turn

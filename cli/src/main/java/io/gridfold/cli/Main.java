@@ -89,7 +89,10 @@ public final class Main {
   }
 
   public static void main(String[] args) {
-    SecretHash.draw(new SecureRandom());
+    // The simulation prices a filter's false alarms, so there a seed must decide the hashes too.
+    if (args.length == 0 || !args[0].equals("sim")) {
+      SecretHash.draw(new SecureRandom());
+    }
     keepLookUpsForASecond();
     var line = new CommandLine(new Main());
     line.getCommandSpec().version("gridfold " + Main.class.getPackage().getImplementationVersion());

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CollapsesTest {
   private static final int SEEDS_OF_NEW_TILES = 20;
 
-  /** About one in three misses, so a single seed would pass by chance. */
+  /** About one in four misses, so a single seed would pass by chance. */
   private static final int SEEDS_OF_A_LATE_FEED = 10;
 
   private static final String SLOW_AMID_FIRST_RETRIES = "small queries: outage amid retries 1, p99";
@@ -38,12 +38,13 @@ class CollapsesTest {
     }
   }
 
+  /** The open one may be missed, but by no p99 of half a second. */
   @Test
   void aLateFeedAfterAFloodMeetsItsOtherGoals() {
     assertEquals(
         List.of(),
         misses(Collapse.OUTAGE_AFTER_A_FLOOD, true, 1).stream()
-            .filter(miss -> !miss.startsWith(SLOW_AMID_FIRST_RETRIES))
+            .filter(miss -> !miss.matches(SLOW_AMID_FIRST_RETRIES + " ms: [2-4][0-9]{2}, .*"))
             .toList());
   }
 
