@@ -196,3 +196,21 @@ So 20 is true for ordinary late rows, and low for a storm. It followed a failed 
 On 8a6c7791, all four cases of `SmallNodeSlabsTest` fail, and the two of `BacklogTest` that assert new behaviour.
 
 **Leads.** At 250 ms, one seed of six leaves writes in doubt even when syncs take turns, so checkpoints may not be the only cause. The model prices slabs in files as if in memory.
+
+## Checking readiness, `voucher-place` and the hash factors
+
+An independent test of 8407e9dc, on real nodes.
+
+**One find,** a narrow regression of 98107f4c: `full-disk-empties-the-voucher-place`. The file is deleted before it is written, so a full ext4 leaves it empty. A `stay-alone` node on an old folder with a new tmpfs then counted 10 readings of 40 at its next start, in two runs of two. The control and 0.6.0 stopped. Without `stay-alone` the node waits for `ledger/trusted`.
+
+**Readiness held.** Three nodes, under a light stream of writes, went through a rolling upgrade from 0.6.0, and twice each through: a kill of all, the same without vouchers, a killed majority, a paused majority, an emptied disk, and a cold start of two of three. Every node got ready within about 5 s. Its next query and write got 200 in all 38 probes, and each count lay between the confirmed and the sent rows.
+Three of those probes followed a cold start with warm-up, which took 48 to 52 s on four shared cores. In a second such run the nodes served after 10 s, and their warm-up made up the rest. A lone node got ready in all six starts that should serve.
+The race was rare, so these runs show no harm rather than prove the fix.
+
+**`voucher-place` held otherwise:** on a folder of 0.6.0 that the node may write only by its group, with a dated file of another owner, with a new tmpfs twice, and then with `ledger/trusted`. The first start with room mends the emptied file.
+
+**Hash factors held,** by reading. Only a first argument of `sim` skips the draw, and `sim node` is refused. `Training` also starts a node without a draw, as before, but only a throwaway one.
+
+**Changed tests,** by reading only. `HotIndexTest` keeps its cases, adds some, and drops the ticks in one. `WriteCreditTest` changes a comment. `CollapsesTest` gains a bound. None is weaker.
+
+**Leads left.** The gauges `gridfold_ready` and `gridfold_serving`, the log's "is ready" and what peers are told still ignore the gateway. A lone node whose tiles cannot catch up may now be unready for 40 s. A kill between the deletion and the write should lose `voucher-place` too. Partitions were not tried.

@@ -8,7 +8,7 @@ import time
 
 from harness.cluster import Cluster
 from harness.histories import count, write
-from harness.trial import CONTROL, Verdict, new_folder, require, run, shell, until
+from harness.trial import CONTROL, Verdict, as_user, new_folder, require, run, shell, until
 
 USER = 61_234
 
@@ -22,7 +22,7 @@ def trial() -> Verdict:
     cache = new_folder()
     shell(f"cp -r {a.dir} {a.disk}/copy && rm -r {a.dir} && mv {a.disk}/copy {a.dir} && mount -t tmpfs new /dev/shm")
     shell(f"chown -R {USER if CONTROL else 0}:{USER} {cluster.folder} {cache} && chmod -R g+rwX {cluster.folder} {cache}")
-    a.prefix = ["setpriv", f"--reuid={USER}", f"--regid={USER}", "--clear-groups", "env", f"GRIDFOLD_CACHE={cache}", f"HOME={cache}"]
+    a.prefix = [*as_user(USER), "env", f"GRIDFOLD_CACHE={cache}", f"HOME={cache}"]
     a.start()
     require("it to ask", lambda: not a.alive() and "ledger/trusted" in a.log.read_text(), 40)
     for _ in range(3):

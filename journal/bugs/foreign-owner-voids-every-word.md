@@ -6,6 +6,7 @@
 
 **Cause.** Only a file's owner may set its time, so `voucher-place` never got the time that shows it has stayed.
 
-**Fix.** The node makes that file anew, and so owns it.
+**Fix.** The node dates a copy of that file, which it owns, and renames it into place.
+My first fix deleted the file and wrote it again. Another independent test found that a disk which is full into root's reserve then left it empty, so that a `--stay-alone` node later served an old copy of its folder: 10 readings of 40.
 
-**Test.** `regressions/foreign-owner-voids-every-word.py`, which failed without the fix.
+**Test.** `regressions/foreign-owner-voids-every-word.py` and `full-disk-empties-the-voucher-place.py`, which failed without their fixes.

@@ -56,6 +56,14 @@ def shell(command: str) -> None:
     subprocess.run(command, shell=True, check=True)
 
 
+def as_user(user: int) -> list[str]:
+    """The start of a command that runs as another user, who must be able to read this checkout."""
+    prefix = ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups"]
+    if subprocess.run([*prefix, str(GRIDFOLD), "--version"], capture_output=True, cwd="/").returncode:
+        raise Skipped("another user cannot run this checkout")
+    return prefix
+
+
 def spawn(command: Sequence[object], log: Path) -> subprocess.Popen[bytes]:
     """Starts a process, which ends with the trial."""
     with log.open("ab") as out:

@@ -1,13 +1,15 @@
 package io.gridfold.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.UUID;
@@ -52,12 +54,17 @@ final class VoucherPlace {
     boolean differs = false;
     try {
       String found = read(file);
-      differs = found.startsWith(start) && !found.equals(start + place);
-      if (!found.startsWith(start) || !Files.getLastModifiedTime(file).equals(STAMP)) {
-        // Only a file's owner may set its time, so the file is made anew.
-        Files.deleteIfExists(file);
-        Files.writeString(file, differs ? found : start + place, CREATE_NEW, SYNC);
-        Files.setLastModifiedTime(file, STAMP);
+      if (found.startsWith(start)) {
+        differs = !found.equals(start + place);
+      } else {
+        Files.writeString(file, start + place, CREATE, TRUNCATE_EXISTING, SYNC);
+      }
+      if (!Files.getLastModifiedTime(file).equals(STAMP)) {
+        // Only a file's owner may set its time, so a whole copy replaces it.
+        Path draft = dataFolder.resolve(NAME + ".new");
+        Files.deleteIfExists(draft);
+        Files.writeString(draft, read(file), CREATE, SYNC);
+        Files.move(Files.setLastModifiedTime(draft, STAMP), file, StandardCopyOption.ATOMIC_MOVE);
       }
     } catch (IOException e) {
       LOG.warn(
